@@ -18,3 +18,15 @@ dropped the field, and added another in a later release. No plan asked, and the 
 A drop under 0.4.0 left no such mark, so old bindings with the new SDK can still be stopped in such a world. The test is `a_client_whose_renamed_field_was_dropped_is_not_taken_for_one_that_is_ahead`.
 
 **Test.** `travels.rs` in `compare-sdk`, whose expected values now come from each field's first name, and no longer from the code under test.
+
+**Looked at again, and left open.** A drop under 0.4.0 leaves a schema that equals one in which the client's field never existed, and the others were only reordered. So a client that is behind sees just what one sees that is two renames ahead, and whatever spares the first gives the second a wrong default.
+`a_client_whose_renamed_field_release_0_4_0_dropped_keeps_playing` shows the equality, and is expected to fail. These were judged by reading.
+
+| Option | Trouble |
+| --- | --- |
+| List the old drops at the next publish | The world kept them only as hashes of the columns' names, and not at all for nested fields. |
+| Send clients those hashes | Each SDK would need XXH3, and only columns would gain. |
+| Exempt a struct that is marked as reordered, as a drop and an addition leave it | A plain reorder leaves the same mark, and a client that is ahead would read its default again there. |
+| Exempt every field that a publish has added | A client that has renamed such a field twice would read its default again. |
+| Exempt a field whose type or position differs | A publish may change both along with the name, and it does not help the plainest case, two numbers at the end. |
+| Keep the old rule for bindings that 0.4.0 generated | It keeps the wrong default for those, and Rust clients that share the module's types have no generator. |

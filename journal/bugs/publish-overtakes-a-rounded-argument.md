@@ -16,7 +16,7 @@ A model that tested the fix found three gaps.
 
 - A client that was behind, and left out a parameter that had been dropped, was refused. The writer now looks for its types among the earlier versions too.
 - An HTTP call was still rounded, since the node reads its JSON by the version that it knows. Such a call has no types of its own, so it is marked, and refused only if a publish widens one of its floats.
-- A call that a save of 0.4.0 has pinned to a former version has no fingerprint. That is open. Giving it one would also refuse sound saved calls of clients whose release is no longer listed, and there was no time to tell the two apart.
+- A call that a save of 0.4.0 has pinned to a former version has no fingerprint. Giving it the same one would also refuse sound saved calls of clients whose release is not listed. [A second kind](second-publish-overtakes-a-saved-call.md) has mended it since.
 
 **Cost.** Up to five bytes for each call of a client that is ahead, and one branch for every call in the writer. It needs format level 6. A client whose own release is not yet published may be refused at that moment although nothing was lost.
 

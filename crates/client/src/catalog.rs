@@ -10,6 +10,7 @@ pub(crate) use reading::Answer;
 use std::any::TypeId;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use worldkeep_protocol::{fingerprint, fingerprint_of_checked};
 use worldkeep_schema::{
     Call, CallDef, CallId, Crossing, Orders, Recode, Schema, TableKind, Type, Typed, former_orders,
 };
@@ -321,14 +322,27 @@ fn address_in(version: &CallDef, own: &Type, arguments: &[u8]) -> Option<(CallId
     Some((version.id, sending(version, own)?.convert(arguments).ok()?))
 }
 
+/// What the current version gets of arguments that go to this one by `send`.
+fn onward(
+    version: &CallDef,
+    current: &CallDef,
+    send: &Recode,
+    arguments: &[u8],
+) -> Option<(CallId, Vec<u8>)> {
+    address_in(
+        current,
+        &version.arguments_type(),
+        &send.convert(arguments).ok()?,
+    )
+}
+
 /// Whether the module would get other arguments by way of this version, which rounds or cuts them, than
 /// it would get directly.
 fn alters(version: &CallDef, current: &CallDef, own: &Type, arguments: &[u8]) -> bool {
     let Some(send) = sending(version, own).filter(Recode::is_lossy) else {
         return false;
     };
-    let onward = |sent: Vec<u8>| address_in(current, &version.arguments_type(), &sent);
-    let through = send.convert(arguments).ok().and_then(onward);
+    let through = onward(version, current, &send, arguments);
     let direct = address_in(current, own, arguments);
     // What the program did not give may have the default of either version.
     let given = |address: &Option<(CallId, Vec<u8>)>| {
@@ -419,13 +433,24 @@ impl Catalog {
             })
     }
 
-    /// Whether the target asks for the current version, and that may round or cut its arguments.
-    pub fn narrows_arguments(&self, target: &Target) -> bool {
-        !target.needs_no_conversion()
-            && (self.call_for(target).map(|it| &it.versions[0]))
-                .filter(|current| Some(current.id) == target.id)
-                .and_then(|current| sending(current, &target.own_signature()[0]))
-                .is_some_and(|it| it.is_lossy())
+    /// For a target that [`Catalog::address`] has found a version for. It is 0 unless that may round or cut
+    /// the arguments.
+    pub fn fingerprint(&self, target: &Target, arguments: &[u8]) -> u32 {
+        let (Some(version), Some(known)) = (&target.version, self.call_for(target)) else {
+            return 0;
+        };
+        let ([own, ..], current) = (target.own_signature(), &known.versions[0]);
+        let Some(send) = sending(version, &own).filter(Recode::is_lossy) else {
+            return 0;
+        };
+        // The world may have no version with the program's own types, to make sense of their fingerprint.
+        let checked = (version.id != current.id)
+            .then(|| onward(version, current, &send, arguments))
+            .flatten();
+        match checked {
+            Some((_, given)) => fingerprint_of_checked(&current.arguments_type(), &given),
+            None => fingerprint(&own, arguments),
+        }
     }
 
     /// Whether [`Catalog::address`] finds a version that takes all such arguments as they are, and whose

@@ -27,7 +27,7 @@ pub use client::{
 pub use discard::{Discard, Gap};
 pub use edit::{Edit, EditEffect, EditError, RowEdit};
 pub use features::Features;
-pub use fingerprint::{FLOATS_FROM_TEXT, fingerprint};
+pub use fingerprint::{FLOATS_FROM_TEXT, are_arguments_whole, fingerprint, fingerprint_of_checked};
 pub use history::HistoryMark;
 pub use millis::Millis;
 pub use parts::Parts;

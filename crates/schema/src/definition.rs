@@ -115,6 +115,12 @@ impl Schema {
         self.call_named(name).or_else(renamed)
     }
 
+    /// A call and its former version with this id. `None` if the id is no former version's.
+    pub fn current_and_former(&self, id: CallId) -> Option<(&CallDef, &CallDef)> {
+        (self.calls.iter())
+            .find_map(|call| Some((call, call.former.iter().find(|it| it.id == id)?)))
+    }
+
     /// A module's schema as a world or a client has it: see [`Field::rust_type`].
     pub fn without_rust_types(&self) -> Schema {
         let clear = |field: &mut Field| field.rust_type = None;
@@ -220,6 +226,12 @@ impl CallDef {
             Crossing::Reading(&self.gone).recode(&self.value, value)?,
             Crossing::Reading(&self.gone).recode(&self.error, error)?,
         ])
+    }
+
+    /// How its arguments become those of another version of the call.
+    pub fn sending_to(&self, other: &CallDef) -> Option<Recode> {
+        (Crossing::Sending(&other.gone).recode(&self.arguments_type(), &other.arguments_type()))
+            .ok()
     }
 
     /// The types of the arguments, the value and the error.

@@ -6,11 +6,10 @@ use crate::inputs::Call;
 use crate::prefetch::CallPrefetch;
 use worldkeep_logic::{Context, Entry, Failure};
 use worldkeep_protocol::Origin;
-use worldkeep_protocol::{FLOATS_FROM_TEXT, fingerprint};
+use worldkeep_protocol::{FLOATS_FROM_TEXT, are_arguments_whole};
 use worldkeep_schema::limits::{ARGUMENT_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX, RESULT_BYTES_MAX};
 use worldkeep_schema::{
-    Access, CallDef, CallId, Crossing, Outcome, Principal, Recode, Refusal, RequestId, StreamId,
-    Timestamp, Type,
+    Access, CallId, Outcome, Principal, Refusal, RequestId, StreamId, Timestamp,
 };
 use worldkeep_state::{
     CallInput, Cause, Input, PlaceHints, Session, SessionStatus, Transaction, write_kept,
@@ -117,46 +116,18 @@ impl Executor {
         checked.map(drop)
     }
 
-    /// For arguments that their client has cut or rounded. A later version may take more of them, so they
-    /// must become the client's own again in some recent version, and come from there to the same.
+    /// For a call that has a fingerprint, or that floats.
     #[cold]
     pub(crate) fn check_arguments_are_whole(&self, call: &Call<'_>) -> Result<(), Refusal> {
-        const VERSIONS_TRIED_MAX: usize = 5;
-        let Some((current, named)) = self.current_and_former(call.id) else {
-            return Ok(());
+        let world = self.world();
+        let fingerprint = match call.fingerprint {
+            // It may have had one, which its node could not pass on.
+            0 if world.format_level() < Input::FINGERPRINTS_LEVEL => FLOATS_FROM_TEXT,
+            0 => return Ok(()),
+            given => given,
         };
-        let converted = |to: &CallDef| sending(named, to)?.convert(call.arguments).ok();
-        let given = converted(current);
-        let is_clients_own = |version: &CallDef| {
-            converted(version).is_some_and(|own| {
-                fingerprint(&version.arguments_type(), &own) == call.fingerprint
-                    && sending(version, current).and_then(|it| it.convert(&own).ok()) == given
-            })
-        };
-        // The client may also be behind, and have left out a parameter that was dropped.
-        let others = current.versions().filter(|it| it.id != named.id);
-        let may_lose = |it: Recode| match call.fingerprint {
-            FLOATS_FROM_TEXT => it.contains(&|it| {
-                matches!(
-                    it,
-                    Recode::Number {
-                        from: Type::F32,
-                        ..
-                    }
-                )
-            }),
-            _ => it.makes_up_part_of(call.arguments),
-        };
-        let is_whole = given.is_none()
-            || !sending(named, current).is_some_and(may_lose)
-            || others.take(VERSIONS_TRIED_MAX).any(is_clients_own);
+        let is_whole = are_arguments_whole(world.schema(), call.id, call.arguments, fingerprint);
         is_whole.then_some(()).ok_or_else(Refusal::call_changed)
-    }
-
-    /// `None` unless the id is that of a former version.
-    fn current_and_former(&self, id: CallId) -> Option<(&CallDef, &CallDef)> {
-        let mut calls = self.world().schema().calls.iter();
-        calls.find_map(|current| Some((current, current.former.iter().find(|it| it.id == id)?)))
     }
 
     /// Its outcome is then kept with that version's id. If the arguments do not convert, it fails as any
@@ -168,12 +139,12 @@ impl Executor {
         sender: Sender,
         prefetch: &mut CallPrefetch,
     ) {
-        let converted = self
+        let converted = (self.world().schema())
             .current_and_former(call.id)
             .and_then(|(current, named)| {
                 Some((
                     current.id,
-                    sending(named, current)?.convert(call.arguments).ok()?,
+                    named.sending_to(current)?.convert(call.arguments).ok()?,
                 ))
             });
         match converted {
@@ -349,9 +320,4 @@ pub(crate) fn shortened(mut text: String) -> String {
         text.push_str(CUT);
     }
     text
-}
-
-/// How the arguments of one version of a call become those of a later one.
-fn sending(from: &CallDef, to: &CallDef) -> Option<Recode> {
-    (Crossing::Sending(&to.gone).recode(&from.arguments_type(), &to.arguments_type())).ok()
 }

@@ -10,7 +10,7 @@ use crate::queued_outcome::Receipt;
 use crate::{Finished, Intent, SavedCall, SavedRequest, Ticket};
 use std::cell::Cell;
 use std::time::Duration;
-use worldkeep_protocol::{Action, Found, Origin, Request, Welcome, fingerprint};
+use worldkeep_protocol::{Action, Found, Origin, Request, Welcome};
 use worldkeep_schema::{CallId, Identity, Moment, Outcome, Refusal, RequestId, StreamId};
 
 /// No module has this call, so the world refuses it, and that refusal is the request's fence.
@@ -163,8 +163,8 @@ impl PendingCall {
                 let expiry = self.expiry.time(now, clock);
                 request.counted_ms = expiry.map_or(0, |it| it.counted_ms);
                 request.floats = self.floats;
-                if address.is_some() && catalog.is_some_and(|it| it.narrows_arguments(target)) {
-                    request.fingerprint = fingerprint(&target.own_signature()[0], arguments);
+                if let Some(catalog) = catalog.filter(|_| address.is_some()) {
+                    request.fingerprint = catalog.fingerprint(target, arguments);
                 }
                 let (call, arguments) =
                     address.unwrap_or_else(|| (NO_SUCH_CALL, arguments.clone()));

@@ -406,3 +406,43 @@ fn a_client_whose_renamed_field_was_dropped_is_not_taken_for_one_that_is_ahead()
     });
     assert_eq!(can_read, [true, false]);
 }
+
+release! { gems_first, [Purse], [], #[table(public)] pub struct Purse { #[default] pub gems: u32, #[key] pub id: u32 } }
+
+/// Expected to fail, as docs/known-issues.md says.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_client_whose_renamed_field_release_0_4_0_dropped_keeps_playing() {
+    let releases = [
+        &with_coins::MODULE,
+        &without_coins::MODULE,
+        &with_gems::MODULE,
+    ];
+    let [mut dropped, never_had_it] = [&releases[..], &[&gems_first::MODULE, &with_gems::MODULE]]
+        .map(|history| plan_of(history).schema.tables.remove(0));
+    // That release wrote no such marks.
+    dropped.gone.retain(|mark| !mark.ends_with('?'));
+    assert_eq!(dropped, never_had_it);
+    let own = with_coins::MODULE.describe().schema.tables[0].row_type();
+    let read = Crossing::Reading(&dropped.gone).recode(&dropped.row_type(), &own);
+    assert!(read.is_ok(), "known issue: it may be two renames ahead");
+}
+
+purses!(with_gold, #[default] pub gold: u32);
+purses!(with_plain_coins, #[default] pub coins: u32);
+
+/// Expected to fail, as docs/known-issues.md says.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_client_uses_its_default_for_a_column_that_was_renamed_and_then_dropped() {
+    let plan = plan_of(&[
+        &with_gold::MODULE,
+        &with_coins::MODULE,
+        &with_plain_coins::MODULE,
+        &without_coins::MODULE,
+    ]);
+    let worlds = &plan.schema.tables[0];
+    let own = with_coins::MODULE.describe().schema.tables[0].row_type();
+    let read = Crossing::Reading(&worlds.gone).recode(&worlds.row_type(), &own);
+    assert!(read.is_ok(), "known issue: its former name counts as gone");
+}

@@ -2,7 +2,7 @@
 
 use super::moves::{MoveArrival, drained};
 use super::requests::Worth;
-use super::screening::screen;
+use super::screening::{screen, screen_by_fingerprint};
 use super::{ConnectionGroup, ConnectionSlot, Phase};
 use crate::messages::{Greeting, Intent, Read};
 use worldkeep_protocol::{
@@ -186,14 +186,14 @@ impl ConnectionGroup {
                 if let Some(grant) = &connection.grant {
                     request.action = grant.screen(request.action, &live.event_tables.schema);
                 }
+                if self.format_level < Input::FINGERPRINTS_LEVEL {
+                    screen_by_fingerprint(&mut request, &live.event_tables.schema);
+                }
                 if let Action::ExpiringCall { expires, .. } = &mut request.action {
                     let told = (&*live.told_times, connection.written_at);
                     let deadline =
                         (self.world_time).convert(self.clock, told, request.counted_ms, expires);
                     live.requests.expect_deadline(request.sequence, deadline);
-                }
-                if self.format_level < Input::FINGERPRINTS_LEVEL {
-                    request.fingerprint = 0;
                 }
                 self.status.requests += 1;
                 // A publish may take minutes, and no player waits for it.

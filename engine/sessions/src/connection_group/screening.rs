@@ -1,8 +1,8 @@
 //! Turns a request that cannot be passed on into a refusal.
 
-use worldkeep_protocol::{Action, CloseReason, Edit, Replacement};
+use worldkeep_protocol::{Action, CloseReason, Edit, Replacement, Request, are_arguments_whole};
 use worldkeep_schema::limits::{ARGUMENT_BYTES_MAX, MODULE_BYTES_MAX};
-use worldkeep_schema::{Codec, Refusal};
+use worldkeep_schema::{Codec, Refusal, Schema};
 use worldkeep_state::MemoryLimit;
 
 /// What to pass on for a client's action: itself, or its refusal. `has_room` is false once the
@@ -57,4 +57,19 @@ pub(super) fn screen(
     } else {
         Action::Refuse(Refusal::Overloaded)
     })
+}
+
+/// Takes the fingerprint out, for a primary that may be unable to read it. The node checks it instead, though
+/// it cannot see a publish that it has yet to replay.
+pub(super) fn screen_by_fingerprint(request: &mut Request, schema: &Schema) {
+    let fingerprint = std::mem::take(&mut request.fingerprint);
+    if fingerprint != 0
+        && let Action::Call { call, arguments }
+        | Action::ExpiringCall {
+            call, arguments, ..
+        } = &request.action
+        && !are_arguments_whole(schema, *call, arguments, fingerprint)
+    {
+        request.action = Action::Refuse(Refusal::call_changed());
+    }
 }

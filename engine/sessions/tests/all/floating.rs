@@ -1,9 +1,9 @@
 //! Which version answers a call that crosses a publish, and how its client is told.
 
-use crate::rig::{Peer, Rig, WORLD, hello};
+use crate::rig::{Peer, Rig, WORLD, hello, replacing_game};
 use worldkeep_logic::{Module, native_module};
 use worldkeep_protocol::*;
-use worldkeep_schema::{CallId, Codec, Outcome, Typed};
+use worldkeep_schema::{CallId, Codec, Outcome, Refusal, Typed};
 use worldkeep_sessions::Config;
 
 macro_rules! release {
@@ -102,81 +102,124 @@ fn a_result_is_in_the_version_that_its_request_or_its_node_names() {
     }
 }
 
-#[test]
-fn a_call_that_was_cut_for_the_last_version_runs_only_if_it_has_lost_nothing() {
-    for (key, is_upgraded, runs) in [
-        (None, true, true),
-        (Some(3u8), true, false),
-        (Some(3), false, true),
-    ] {
-        let mut rig = Rig::new(Config::default());
-        if is_upgraded {
-            rig.finish_upgrade();
-        }
-        rig.publish(native_module(&first::MODULE).to_vec());
-        let (player, call) = (rig.join(hello(1, &[])), open_id(&rig));
-        rig.publish(native_module(&second::MODULE).to_vec());
-        let arguments = vec![7];
-        let request = Request {
-            floats: true,
-            fingerprint: fingerprint(&second::Open::ty(), &(key, 7u8).to_bytes()),
-            ..Request::new(0, 0, Action::Call { call, arguments })
-        };
-        rig.send_next(player, request);
-        rig.run_ms(3);
-        // A primary of the last release could not read a fingerprint.
-        match &rig.heard(player).outcomes[..] {
-            [Outcome::Committed { value, .. }] if runs => assert_eq!(value, &[7, 1, 50]),
-            [Outcome::Refused(refusal)] if !runs => assert!(refusal.is_temporary()),
-            other => panic!("{key:?}: {other:?}"),
-        }
-    }
-}
-
 release!(sharper, (chest: u8, #[default] price: f64), chest, { gold: u8 }, { gold: chest + price as u8 });
 release!(priced, (chest: u8, #[default] price: f32), chest, { gold: u8 }, { gold: chest + price as u8 });
 
-/// Whether a call of the last release but one runs, if the last publish overtakes it.
-fn runs_when_overtaken(releases: &[&'static Module], arguments: Vec<u8>, fingerprint: u32) -> bool {
+/// Who can tell that a publish has overtaken a call.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Stage {
+    Upgraded,
+    /// The upgrade is not finished, so the primary gets no fingerprint.
+    NodeHasThePublish,
+    /// As the last, and the node has yet to replay the publish.
+    OnlyPrimaryHasThePublish,
+}
+
+const STAGES: [Stage; 3] = [
+    Stage::Upgraded,
+    Stage::NodeHasThePublish,
+    Stage::OnlyPrimaryHasThePublish,
+];
+
+/// The result of a call of the last release but one, which the last publish overtakes. `None` if it is refused.
+fn when_overtaken(
+    stage: Stage,
+    releases: &[&'static Module],
+    (arguments, floats, fingerprint): (Vec<u8>, bool, u32),
+) -> Option<Vec<u8>> {
     let mut rig = Rig::new(Config::default());
-    rig.finish_upgrade();
+    if stage == Stage::Upgraded {
+        rig.finish_upgrade();
+    }
     let (last, earlier) = releases.split_last().unwrap();
     (earlier.iter()).for_each(|it| rig.publish(native_module(it).to_vec()));
-    let (player, call) = (rig.join(hello(1, &[])), open_id(&rig));
-    rig.publish(native_module(last).to_vec());
-    let request = Request::new(0, 0, Action::Call { call, arguments });
-    rig.send_next(
-        player,
-        Request {
-            fingerprint,
-            ..request
-        },
+    let (player, admin) = (rig.join(hello(1, &[])), rig.join(hello(0, &[])));
+    let call = open_id(&rig);
+    rig.unapplied = (stage == Stage::OnlyPrimaryHasThePublish).then(Vec::new);
+    rig.request(
+        admin,
+        Action::Publish(replacing_game(native_module(last).to_vec())),
     );
+    rig.run_ms(5);
+    let request = Request {
+        floats,
+        fingerprint,
+        ..Request::new(0, 0, Action::Call { call, arguments })
+    };
+    rig.send_next(player, request);
     rig.run_ms(3);
+    if let Some(records) = rig.unapplied.take() {
+        rig.committed.apply(&records).unwrap();
+        rig.run_ms(3);
+    }
+    assert_ne!(open_id(&rig), call);
     match &rig.heard(player).outcomes[..] {
-        [Outcome::Committed { .. }] => true,
-        [Outcome::Refused(refusal)] if refusal.is_temporary() => false,
+        [Outcome::Committed { value, .. }] => Some(value.clone()),
+        [Outcome::Refused(refusal)] if *refusal == Refusal::call_changed() => None,
         other => panic!("{other:?}"),
     }
+}
+
+const ADDS: [&Module; 2] = [&first::MODULE, &second::MODULE];
+const WIDENS: [&Module; 2] = [&priced::MODULE, &sharper::MODULE];
+
+/// The client's own default for `key` is the one that it gives.
+fn when_cut(stage: Stage, key: Option<u8>) -> Option<Vec<u8>> {
+    let own = fingerprint(&second::Open::ty(), &(key, 7u8).to_bytes());
+    when_overtaken(stage, &ADDS, (vec![7], true, own))
+}
+
+#[test]
+fn a_call_that_was_cut_for_the_last_version_runs_only_if_it_has_lost_nothing() {
+    for stage in STAGES {
+        assert_eq!(when_cut(stage, None), Some(vec![7, 1, 50]), "{stage:?}");
+    }
+    assert_eq!(when_cut(Stage::Upgraded, Some(3)), None);
+    assert_eq!(when_cut(Stage::NodeHasThePublish, Some(3)), None);
+}
+
+/// Expected to fail, as docs/known-issues.md says.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_cut_call_gets_no_other_default_from_a_publish_that_its_node_has_yet_to_replay() {
+    let result = when_cut(Stage::OnlyPrimaryHasThePublish, Some(3));
+    assert_eq!(result, None, "known issue: the primary has no fingerprint");
+}
+
+#[test]
+fn a_rounded_argument_never_reaches_a_version_that_would_take_it_whole() {
+    for stage in STAGES {
+        let own = fingerprint(&sharper::Open::ty(), &(7u8, 19.99f64).to_bytes());
+        let sent = ((7u8, 19.99f32).to_bytes(), true, own);
+        assert_eq!(when_overtaken(stage, &WIDENS, sent), None, "{stage:?}");
+    }
+}
+
+/// Expected to fail, as docs/known-issues.md says. A client that has an `f32` sends the same bytes.
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_argument_that_an_sdk_of_0_4_0_has_rounded_reaches_no_wider_version() {
+    let sent = ((7u8, 19.99f32).to_bytes(), false, 0);
+    let result = when_overtaken(Stage::Upgraded, &WIDENS, sent);
+    assert_eq!(result, None, "known issue: it sends no fingerprint");
 }
 
 #[test]
 fn a_client_that_is_behind_is_not_refused_for_a_parameter_that_was_dropped() {
     let own = fingerprint(&priced::Open::ty(), &(7u8, 0f32).to_bytes());
     let releases = [&priced::MODULE, &first::MODULE, &second::MODULE];
-    assert!(runs_when_overtaken(&releases, vec![7], own));
+    for stage in STAGES {
+        assert!(when_overtaken(stage, &releases, (vec![7], false, own)).is_some());
+    }
 }
 
 #[test]
 fn arguments_from_text_are_refused_only_if_a_publish_widens_their_floats() {
-    let (adds, widens) = (
-        [&first::MODULE, &second::MODULE],
-        [&priced::MODULE, &sharper::MODULE],
-    );
-    assert!(runs_when_overtaken(&adds, vec![7], FLOATS_FROM_TEXT));
-    assert!(!runs_when_overtaken(
-        &widens,
-        (7u8, 19.99f32).to_bytes(),
-        FLOATS_FROM_TEXT
-    ));
+    for stage in [Stage::Upgraded, Stage::NodeHasThePublish] {
+        let runs = |releases, arguments| {
+            when_overtaken(stage, releases, (arguments, false, FLOATS_FROM_TEXT)).is_some()
+        };
+        assert!(runs(&ADDS, vec![7]));
+        assert!(!runs(&WIDENS, (7u8, 19.99f32).to_bytes()));
+    }
 }

@@ -133,7 +133,7 @@ impl Writer {
         if !call.is_open_to_all_in(self.world()) {
             self.executor.check_call(call, admin)?;
         }
-        if call.fingerprint != 0 {
+        if call.fingerprint != 0 || call.floats {
             self.executor.check_arguments_are_whole(call)?;
         }
         // World time stands still during a poll, however long the work before this call has taken.

@@ -48,13 +48,20 @@ namespace Worldkeep
         /// <summary>Whether it may round or cut the arguments.</summary>
         public bool IsLossy => send?.IsLossy == true;
 
-        public uint Fingerprint(byte[] arguments) => (fingerprinter ??= new Fingerprinter(Types.Arguments)).Of(arguments);
+        /// <summary>The world may have no version with the game's own types, so a former one goes by the current one's.</summary>
+        public uint Fingerprint(byte[] arguments, Target current) => current != this && Onward(arguments, current) is byte[] given
+            ? new Fingerprinter(current.takes).OfChecked(given)
+            : (fingerprinter ??= new Fingerprinter(Types.Arguments)).Of(arguments);
+
+        /// <summary>What the current version gets of the arguments by way of this one.</summary>
+        private byte[] Onward(byte[] arguments, Target current) =>
+            Crossing.Sending(current.Types.Gone).TryRecode(takes, current.takes)?.TryConvert(Convert(arguments));
 
         /// <summary>Whether the module would get other arguments by way of this version than it would get directly.</summary>
         public bool Alters(byte[] arguments, Target current)
         {
             if (!IsLossy) return false;
-            byte[] through = Crossing.Sending(current.Types.Gone).TryRecode(takes, current.takes)?.TryConvert(Convert(arguments));
+            byte[] through = Onward(arguments, current);
             byte[] direct = current.Convert(arguments);
             // What the game did not give may have the default of either version.
             var back = Crossing.Reading().TryRecode(current.takes, Types.Arguments);
@@ -196,8 +203,9 @@ namespace Worldkeep
         public Target CurrentIfFitting(Signature own, Target asked, byte[] arguments) =>
             (asked == null || WithId(own, asked.Id) != null) && Current(own)?.Convert(arguments) != null ? Current(own) : asked;
 
-        /// <summary>Whether the target is the current version, and may round or cut the call's arguments.</summary>
-        public bool NarrowsArguments(Signature own, Target target) => target.IsLossy && target == VersionsOf(own).FirstOrDefault();
+        /// <summary>It is 0 unless the target may round or cut the call's arguments.</summary>
+        public uint Fingerprint(Signature own, Target target, byte[] arguments) =>
+            target.IsLossy && VersionsOf(own).FirstOrDefault() is Target current ? target.Fingerprint(arguments, current) : 0;
 
         private Definition Find(string name) =>
             Array.Find(calls, it => it.Signature.Name == name) ?? Array.Find(calls, it => it.Was == name);

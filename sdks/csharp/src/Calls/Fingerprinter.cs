@@ -17,6 +17,9 @@ namespace Worldkeep
             return hash | 1;
         }
 
+        /// <summary>For arguments that go to a former version, given as the current one gets them. It is even, and at least 4.</summary>
+        public uint OfChecked(byte[] arguments) => Math.Max(Of(arguments) - 1, 4);
+
         private static WireType SortedByName(WireType type)
         {
             if (type.Inner != null) return new WireType(type.Kind, SortedByName(type.Inner));

@@ -155,10 +155,11 @@ namespace Worldkeep
             writer.Count((int)(expiry == null ? RequestAction.Call : RequestAction.ExpiringCall));
             writer.Varint(arguments == null ? Catalog.NoSuchCall : target.Id).Bytes(arguments ?? Body);
             if (expiry != null) writer.Zigzag(expiry.Value.Micros);
-            bool isNarrowed = arguments != null && catalog.NarrowsArguments(Signature, target);
+            uint fingerprint = arguments == null ? 0 : catalog.Fingerprint(Signature, target, Body);
+            bool isNarrowed = fingerprint != 0;
             if (isNarrowed || Floats || expiry?.CountedMillis > 0) writer.Varint(expiry?.CountedMillis ?? 0);
             if (isNarrowed || Floats) writer.Bool(Floats);
-            if (isNarrowed) writer.Varint(target.Fingerprint(Body));
+            if (isNarrowed) writer.Varint(fingerprint);
         }
 
         public void TakeFound(FoundAnswer answer, Catalog catalog)

@@ -14,7 +14,7 @@ import {
   type Recode,
   readerAcross,
 } from "../versions.js";
-import { fingerprinter } from "./fingerprint.js";
+import { fingerprinter, fingerprintOfChecked } from "./fingerprint.js";
 import { narrows } from "./narrowing.js";
 
 type WorldsCall = Schema["calls"][number];
@@ -91,7 +91,10 @@ export class Target {
     return this.send?.isLossy === true;
   }
 
-  fingerprint(bytes: Uint8Array): number {
+  /** The world may have no version with the program's own types, so a former one goes by the current one's. */
+  fingerprint(bytes: Uint8Array, current: Target): number {
+    const checked = current === this ? null : this.onward(bytes, current);
+    if (checked) return fingerprintOfChecked(current.takes, checked);
     this.fingerprintOf ??= fingerprinter(this.call.signature[0]);
     return this.fingerprintOf(bytes);
   }
@@ -99,13 +102,20 @@ export class Target {
   /** Whether the module would get other arguments by way of this version than it would get directly. */
   alters(bytes: Uint8Array, current: Target): boolean {
     if (!this.isLossy) return false;
-    const [from, to] = [this.takes, current.takes];
-    const onward = ifMatching(() => new Crossing("sending", this.gone).recode(from, to));
-    const [through, direct] = [converted(onward, this.convert(bytes)), current.convert(bytes)];
+    const [through, direct] = [this.onward(bytes, current), current.convert(bytes)];
+    const to = current.takes;
     // What the program did not give may have the default of either version.
     const back = ifMatching(() => new Crossing("reading", []).recode(to, this.call.signature[0]));
     const given = converted(back, through);
     return !areEqual(through, direct) && !(given && areEqual(given, converted(back, direct)));
+  }
+
+  /** What the current version gets of the arguments by way of this one. */
+  private onward(bytes: Uint8Array, current: Target): Uint8Array | null {
+    const recode = ifMatching(() =>
+      new Crossing("sending", this.gone).recode(this.takes, current.takes),
+    );
+    return converted(recode, this.convert(bytes));
   }
 
   private get takes(): Type {
@@ -179,9 +189,10 @@ export class Catalog {
     return current?.convert(bytes) ? current : asked;
   }
 
-  /** Whether the target is the current version, and may round or cut the call's arguments. */
-  narrowsArguments(call: CallDef, target: Target): boolean {
-    return target.isLossy && target === this.versionsOf(call)[0];
+  /** It is 0 unless the target may round or cut the call's arguments. */
+  fingerprint(call: CallDef, target: Target, bytes: Uint8Array): number {
+    const current = target.isLossy && this.versionsOf(call)[0];
+    return current ? target.fingerprint(bytes, current) : 0;
   }
 
   /** The current one first. */

@@ -10,6 +10,11 @@ export function fingerprinter(type: Type): (bytes: Uint8Array) => number {
   return (bytes) => ((converted(recode, bytes) ?? bytes).reduce(step, 0x811c_9dc5) | 1) >>> 0;
 }
 
+/** For arguments that go to a former version, given as the current one gets them. It is even, and at least 4. */
+export function fingerprintOfChecked(type: Type, bytes: Uint8Array): number {
+  return Math.max(fingerprinter(type)(bytes) - 1, 4);
+}
+
 function sortedByName(type: Type): Type {
   if (typeof type === "string") return type;
   if ("option" in type) return { option: sortedByName(type.option) };

@@ -254,9 +254,7 @@ export class Request implements PendingCall {
   fingerprint(address: Address | null, catalog: Catalog): number {
     const { work, definition, target } = this;
     if (!work || "module" in work || !address || address.call === NO_SUCH_CALL) return 0;
-    return target && catalog.narrowsArguments(definition, target)
-      ? target.fingerprint(work.arguments)
-      : 0;
+    return target ? catalog.fingerprint(definition, target, work.arguments) : 0;
   }
 
   action(value: Address | null, expiry: Expiry | null): wire.Action {

@@ -20,7 +20,7 @@ fn main() -> Result<()> {
         !other.is_empty(),
         "usage: compare-sdk SCRIPTED_ADAPTER [ARGUMENT]..."
     );
-    let (traces, releases) = (seeds("TRACE_SEEDS", 200)?, seeds("RELEASE_SEEDS", 16)?);
+    let (traces, releases) = (seeds("TRACE_SEEDS", 200)?, seeds("RELEASE_SEEDS", 24)?);
     let steps = std::env::var("ORDER_STEPS").unwrap_or("5".into());
     let steps = steps.parse().context("ORDER_STEPS must be a number")?;
     let mut pairs = [pair::Pair::start(&other)?, pair::Pair::start(&other)?];

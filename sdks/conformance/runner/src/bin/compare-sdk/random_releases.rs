@@ -29,8 +29,6 @@ pub struct Run {
 pub struct Game {
     pub releases: Vec<Release>,
     pub rejects: bool,
-    /// The last release renames fields a second time, so it need not meet the first.
-    pub renames_twice: bool,
     /// The last module lacks the call, so its schema no longer tells in which versions that may have run.
     pub drops_call: bool,
 }
@@ -56,7 +54,14 @@ impl Game {
             let variants = ["a", "b"].map(|name| Field::new(name, any_struct(random, 0)));
             types[ERROR] = Type::enumeration("Refusal", variants.into());
         }
+        let drops_fields = seed % 24 >= 16;
+        if drops_fields {
+            (types.iter_mut()).for_each(|ty| make_droppable(random, ty));
+        }
         let releases = (0..RELEASES).map(|release| {
+            if release > 0 && drops_fields {
+                (types.iter_mut()).for_each(|ty| drop_fields(random, ty));
+            }
             if release > 0 {
                 (types.iter_mut()).for_each(|ty| change(random, ty, release, renames_twice));
             }
@@ -71,7 +76,6 @@ impl Game {
         let game = Game {
             releases,
             rejects,
-            renames_twice,
             drops_call: seed % 5 == 1,
         };
         GAME.set(Some(game.clone()));
@@ -111,9 +115,29 @@ impl Game {
         ty
     }
 
-    /// Whether a field may have names in these two releases that no `was` ties together.
-    pub fn may_not_meet(&self, one: usize, other: usize) -> bool {
-        self.renames_twice && one.abs_diff(other) > 1
+    /// Whether the client cannot tell which of its call's fields is which of the world's.
+    pub fn call_cannot_meet(&self, clients: usize, worlds: usize) -> bool {
+        [ORDER, VALUE, ERROR]
+            .iter()
+            .any(|&it| self.cannot_meet(it, clients, worlds))
+    }
+
+    /// Whether the world has stopped listing an earlier release's version of the call.
+    pub fn has_forgotten(&self, earlier: usize, worlds: usize) -> bool {
+        self.drops_call && worlds == RELEASES - 1 || self.call_cannot_meet(earlier, worlds)
+    }
+
+    pub fn result_cannot_meet(&self, clients: usize, worlds: usize) -> bool {
+        self.cannot_meet(VALUE + usize::from(self.rejects), clients, worlds)
+    }
+
+    fn cannot_meet(&self, which: usize, clients: usize, worlds: usize) -> bool {
+        let [own, other] = [clients, worlds].map(|it| &self.releases[it].types[which]);
+        has_untied_names(own, other, clients > worlds)
+    }
+
+    pub fn name(&self, release: usize) -> &'static str {
+        ["deal", "trade"][usize::from(self.releases[release].is_renamed)]
     }
 
     /// An adapter's option `described`.
@@ -125,7 +149,7 @@ impl Game {
         let [arguments, value, error] =
             [&arguments, &types[VALUE], &types[ERROR]].map(|ty| hex::encode(ty.to_bytes()));
         json!({
-            "name": if *is_renamed { "trade" } else { "deal" },
+            "name": self.name(release),
             "was": is_renamed.then_some("deal"),
             "arguments": arguments, "value": value, "error": error,
         })
@@ -156,6 +180,66 @@ fn any_struct(random: &mut Rng, depth: u32) -> Type {
 
 fn first_name(name: &str) -> &str {
     name.split_once(RENAMED).map_or(name, |(first, _)| first)
+}
+
+/// Whether a field has two names that no `was` ties together, or looks so to a client that is ahead.
+fn has_untied_names(clients: &Type, worlds: &Type, is_ahead: bool) -> bool {
+    let (own, others) = match (clients, worlds) {
+        (Type::Option(own), Type::Option(other)) | (Type::List(own), Type::List(other)) => {
+            return has_untied_names(own, other, is_ahead);
+        }
+        (Type::Struct(own), Type::Struct(other)) | (Type::Enum(own), Type::Enum(other)) => {
+            (&own.fields, &other.fields)
+        }
+        _ => return false,
+    };
+    let is_same = |one: &Field, other: &Field| first_name(&one.name) == first_name(&other.name);
+    let lacks_one = (others.iter()).any(|other| !own.iter().any(|it| is_same(it, other)));
+    own.iter()
+        .any(|field| match others.iter().find(|it| is_same(it, field)) {
+            Some(other) => {
+                !field.answers_to(&other.name) && !other.answers_to(&field.name)
+                    || has_untied_names(&field.ty, &other.ty, is_ahead)
+            }
+            None => is_ahead && field.was.is_some() && lacks_one,
+        })
+}
+
+fn for_each_struct(ty: &mut Type, change: &mut impl FnMut(&mut Vec<Field>)) {
+    match ty {
+        Type::Option(inner) | Type::List(inner) => for_each_struct(inner, change),
+        Type::Enum(inner) => {
+            (inner.fields.iter_mut()).for_each(|it| for_each_struct(&mut it.ty, change))
+        }
+        Type::Struct(inner) => {
+            (inner.fields.iter_mut()).for_each(|it| for_each_struct(&mut it.ty, change));
+            change(&mut inner.fields);
+        }
+        _ => {}
+    }
+}
+
+/// Gives each struct a field with a default, which may have been renamed before the world was founded.
+fn make_droppable(random: &mut Rng, ty: &mut Type) {
+    for_each_struct(ty, &mut |fields| {
+        fields.push(Field {
+            default: Some(vec![0]),
+            was: random.bool().then(|| "unpublished".into()),
+            ..Field::new("c", Type::U32)
+        });
+    });
+}
+
+/// Only those whose loss needs no consent: they have defaults, and no publish has renamed them.
+fn drop_fields(random: &mut Rng, ty: &mut Type) {
+    for_each_struct(ty, &mut |fields| {
+        let may_go = |it: &Field| it.default.is_some() && !it.name.contains(RENAMED);
+        if let Some(at) = fields.iter().rposition(may_go)
+            && random.bool()
+        {
+            fields.remove(at);
+        }
+    });
 }
 
 /// Adds, renames, reorders, widens and changes defaults, none of which needs consent.

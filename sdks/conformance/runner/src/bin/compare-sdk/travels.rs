@@ -38,10 +38,16 @@ pub fn play_all(pair: &mut Pair, seed: u64) -> Result<()> {
         Step::Send,
         Step::LookUp,
     ];
-    for order in permutations(&steps) {
-        // The client may be shipped ahead of its module.
-        for bindings in [0, 1] {
-            let is_sent_from_save = order.windows(2).any(|it| it == [Step::Save, Step::Update]);
+    for order in permutations(&steps).into_iter().flat_map(with_endings) {
+        let after_save = order.iter().skip_while(|&&it| it != Step::Save).skip(1);
+        let is_sent_from_save =
+            after_save.copied().find(|&it| it != Step::Publish) == Some(Step::Update);
+        // The client may be shipped ahead of its module. An update before the call leads to the last bindings too.
+        let is_updated_first = order
+            .iter()
+            .find(|it| matches!(it, Step::Save | Step::Update))
+            == Some(&Step::Update);
+        for bindings in 0..RELEASES - usize::from(is_updated_first) {
             for has_older_save in [false, true]
                 .into_iter()
                 .filter(|&it| !it || is_sent_from_save)
@@ -59,8 +65,23 @@ pub fn play_all(pair: &mut Pair, seed: u64) -> Result<()> {
     Ok(())
 }
 
-fn permutations(steps: &[Step]) -> Vec<Vec<Step>> {
-    let starting_with = |&first: &Step| {
+/// Nothing is acknowledged, so the outcome is still there for the last release. That one may also overtake
+/// a call that is still on its way.
+fn with_endings(order: Vec<Step>) -> Vec<Vec<Step>> {
+    use Step::*;
+    let mut after_save = order.iter().skip_while(|&&it| it != Save);
+    let is_on_its_way = !after_save.any(|it| matches!(it, Send | LookUp));
+    let endings = [
+        [Send, Publish, Update, LookUp],
+        [Publish, Send, Update, LookUp],
+    ];
+    (endings.iter().take(1 + usize::from(is_on_its_way)))
+        .map(|ending| [&order[..], ending].concat())
+        .collect()
+}
+
+pub fn permutations<S: Copy + PartialEq>(steps: &[S]) -> Vec<Vec<S>> {
+    let starting_with = |&first: &S| {
         let others = Vec::from_iter(steps.iter().copied().filter(|&it| it != first));
         (permutations(&others).into_iter()).map(move |rest| [vec![first], rest].concat())
     };
@@ -98,9 +119,7 @@ fn play(
         reports: Vec::new(),
     };
     play.start()?;
-    // Nothing is acknowledged, so the outcome is still there for the last release.
-    let ending = [Step::Send, Step::Publish, Step::Update, Step::LookUp];
-    for &step in order.iter().chain(&ending) {
+    for &step in order {
         play.step(step)?;
     }
     play.check()
@@ -135,7 +154,7 @@ struct Play<'a> {
 
 impl Play<'_> {
     fn step(&mut self, step: Step) -> Result<()> {
-        let name = self.game.bindings(self.now.bindings)["name"].take();
+        let name = self.game.name(self.now.bindings);
         match step {
             Step::Save => {
                 self.made = Some(self.now);
@@ -181,7 +200,7 @@ impl Play<'_> {
     fn was_pinned_by_0_4_0(&self) -> bool {
         let made = self.made.expect("it was made");
         self.order_in(made.known).is_some()
-            && !self.game.may_not_meet(made.known, made.bindings)
+            && !self.game.call_cannot_meet(made.bindings, made.known)
             && !self.results_lack(made.known, made.bindings, &fills_in)
     }
 
@@ -286,21 +305,45 @@ impl Play<'_> {
     }
 
     fn may_be_refused(&self, finished: &Value) -> bool {
-        let made = self.made.expect("it was made");
+        let (game, made) = (self.game, self.made.expect("it was made"));
         let (sent_for, worlds) = self.first_sent.expect("it has finished");
-        let is_altered = |release| self.order_through(release, worlds) != self.order_in(worlds);
+        let is_altered = |through, to| self.order_through(through, to) != self.order_in(to);
+        let is_pinned_by_0_4_0 = self.has_older_save && self.was_pinned_by_0_4_0();
         match finished["refusal"].as_str() {
             Some("UnknownCall") => {
+                // A save knows a call's former name only through its version.
+                let is_nameless = game.call_cannot_meet(made.bindings, made.known)
+                    && game.name(made.bindings) != game.name(sent_for);
                 self.order_in(sent_for).is_none()
-                    || self.game.may_not_meet(made.bindings, sent_for)
-                    || self.has_older_save && is_altered(made.known)
+                    || game.call_cannot_meet(made.bindings, sent_for)
+                    || game.has_forgotten(made.known, worlds)
+                    || is_nameless
+                    || is_pinned_by_0_4_0 && is_altered(made.known, sent_for)
             }
-            // Its client is ahead, and the release that came meanwhile has more than it was sent for.
-            // The world can tell that nothing is lost only once it has had the client's own.
+            // The release that came meanwhile has more than the call was cut or rounded for. The world can
+            // tell that nothing is lost only if it lists the client's own, and the call was for the last one.
             Some("Other") => {
+                let through = if is_pinned_by_0_4_0 {
+                    made.known
+                } else {
+                    sent_for
+                };
                 sent_for < worlds
-                    && sent_for < made.bindings
-                    && (is_altered(sent_for) || made.bindings > worlds)
+                    && loses(&reading(
+                        &game.order_type(through),
+                        &game.order_type(made.bindings),
+                    ))
+                    && (is_altered(through, worlds)
+                        || made.bindings > worlds
+                        || game.has_forgotten(made.bindings, worlds)
+                        || through < sent_for)
+            }
+            // It gave a field that has been dropped since.
+            None => {
+                finished["outcome"] == "failed"
+                    && [made.known, sent_for].iter().any(|&it| {
+                        self.order_in(it).is_some() && self.order_through(it, worlds).is_none()
+                    })
             }
             _ => false,
         }
@@ -310,9 +353,11 @@ impl Play<'_> {
         let own = self.made.expect("it was made").bindings;
         let expected = self.order_in(run.release).context("it does not fit")?;
         // What the program did not give may have the default of any release.
-        let given = |order: &[u8]| self.sending(run.release, own.min(run.release), order, true);
+        let given = |order: &[u8]| self.sending(run.release, own, order, true);
+        let has_their_defaults = (0..=run.release)
+            .any(|it| self.order_through(it, run.release).as_ref() == Some(&run.order));
         ensure!(
-            given(&run.order).is_some_and(|it| Some(it) == given(&expected)),
+            has_their_defaults && given(&run.order).is_some_and(|it| Some(it) == given(&expected)),
             "the logic got {run:?}, not {expected:?}"
         );
         Ok(())
@@ -362,19 +407,42 @@ impl Play<'_> {
                 // A rejection has no offset, which would tell in which release it ran.
                 let is_in_doubt = game.rejects && ran_in < RELEASES - 1;
                 read(bindings).is_err()
-                    || game.drops_call && then.module == RELEASES - 1
-                    || game.may_not_meet(written_in, bindings)
+                    // Only a save still has the types of a version that is gone.
+                    || game.has_forgotten(written_in, then.module)
+                        && (report["event"] == "found" || !is_pinned || self.lacks_a_part(ran_in, written_in, bindings))
+                    || game.result_cannot_meet(bindings, written_in)
                     || (is_converted || is_in_doubt)
                         && self.lacks_a_part(ran_in, written_in, bindings)
             }
             kind => {
                 kind == Some(outcome)
-                    && read(bindings).is_ok_and(|it| report[field] == hex::encode(it))
+                    && self.is_result(&bytes_of(&report[field])?, ran_in, written_in, bindings)
             }
         };
         let expected = read(bindings).map(hex::encode);
         ensure!(is_right, "the release {ran_in} returned {expected:?}");
         Ok(())
+    }
+
+    /// What the module did not return may also have the default of the release that the result is written in.
+    fn is_result(
+        &self,
+        reported: &[u8],
+        ran_in: usize,
+        written_in: usize,
+        bindings: usize,
+    ) -> bool {
+        let read = |from, to, bytes: &[u8]| self.reading(from, to).convert(bytes).ok();
+        let result = &self.game.releases[ran_in].result;
+        let Some(direct) = read(ran_in, bindings, result) else {
+            return false;
+        };
+        let through =
+            read(ran_in, written_in, result).and_then(|it| read(written_in, bindings, &it));
+        let returned = |bytes| read(bindings, ran_in, bytes);
+        reported == direct
+            || through.as_deref() == Some(reported)
+                && returned(reported).is_some_and(|it| Some(it) == returned(&direct))
     }
 
     /// Whether the bindings have more of the result than the release that it is written in. Only its own
@@ -401,7 +469,7 @@ impl Play<'_> {
 }
 
 fn reading(from: &Type, to: &Type) -> Recode {
-    (Crossing::Reading(&[]).recode(from, to)).expect("no release drops a field")
+    (Crossing::Reading(&[]).recode(from, to)).expect("each field that comes or goes has a default")
 }
 
 /// Whether the second type has a field or a precision that the first lacks.
