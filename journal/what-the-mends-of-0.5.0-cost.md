@@ -13,3 +13,15 @@
 
 All audits were clean, and nobody was dropped or refused. The p99 follows the withheld time on both sides, so these runs show no cost, and could not show one of a few milliseconds.
 In the second new run, 3.8% of the players once waited over 250 ms, which no other run showed. That was not traced.
+
+## The second set of mends
+
+These count connections and summaries in the budget, and give each node's time an era. The same load ran with TLS for 15 s, in turn with 94d63680, which has the first set and the work on speed.
+
+| | 94d63680 | 5af1efd8 |
+| --- | --- | --- |
+| p99 from action to screen, in ms | 35, 53, 58 | 55, 88, 32 |
+| CPU time that the host withheld, in s | 0.6, 54, 64 | 3.5, 84, 0.4 |
+| The servers' cores | 14.2, 13.8, 13.7 | 14.1, 13.4, 14.2 |
+
+The use of CPU time is the same. The 55 ms came on a nearly quiet host, and was not traced.
