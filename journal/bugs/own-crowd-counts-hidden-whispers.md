@@ -37,7 +37,16 @@ It costs a crowd that ends with snapshots a quarter of a second of resumes that 
 The limit of 256 unfinished resumes stays. By reading, each has had a first try of a millisecond, so they have taken as long. Having the next one wait in place of its snapshot was not built, since it would block the queue of those who catch up.
 
 **What remains.** A resume that is given up for its length counts as a snapshot in the node's means, and its length includes rows that others cannot see. To sample it all the same, the node would have to finish a replay that it has given up.
-`a_resume_that_hidden_rows_have_ended_decides_nobodys_snapshot` is expected to fail.
+`a_resume_that_hidden_rows_have_ended_decides_nobodys_snapshot` is expected to fail. These ways were reasoned about later, and none was built.
+
+| Way | Why not |
+| --- | --- |
+| Leave that snapshot out of the mean | The test's difference comes from the resume's missing sample. With none, the node never prefers a snapshot. |
+| Sample the part that was replayed | The test would pass, since its public writes are even. A player who makes them uneven would learn where the other's resume ended, which is more than now. |
+| Sample only clients without queries under rules | Most games have none, so their crowds would never get snapshots. |
+| Finish the replay for the public queries alone | It adds up to a whole replay to the wait of those who are furthest behind, and keeps their history. A resume that a crowd's wait has ended would still lack its sample. |
+
+The third fix had the test of a crowd's large ticks judge a late client in place of the third. It now judges the third and all later ones, by the same bounds. It still tells the views how long each has waited, as a node does.
 
 **Tests.** `a_players_own_connections_do_not_show_how_many_events_were_hidden` and the test after it, in `engine/views`.
 `a_client_that_has_waited_cannot_tell_where_the_limit_on_its_search_lies` had reached that limit only by filing, so its player now passes the hidden events.

@@ -208,8 +208,9 @@ fn a_tick_under_many_views_lists_a_bounded_number_of_hits_and_loses_nothing() {
     }
 }
 
-/// The work and the updates of a late one of some clients that have missed 100 ticks. Those move their views too.
-fn resume_in_a_crowd(condition: &str, clients: u32) -> (usize, Vec<Update>) {
+/// Some clients have missed 100 ticks, which move their views too. Returns the work and the updates of
+/// each from the third on, but for the last, who has no crowd left.
+fn resume_in_a_crowd(condition: &str, clients: u32) -> Vec<(usize, Vec<Update>)> {
     let mut stage = Stage::new(schema([numbers("mob", "id zone age").ordered("zone")]));
     let tick = |stage: &mut Stage, age: u32| {
         stage.commit(|it| {
@@ -225,35 +226,34 @@ fn resume_in_a_crowd(condition: &str, clients: u32) -> (usize, Vec<Update>) {
     );
     (1..=100).for_each(|age| tick(&mut stage, age));
     (1..=clients).for_each(|client| stage.arrive(client, &queries, (has, false)).unwrap());
-    // The first ones file the ticks by their keys, for all, and may take the crowd's quarter of a second.
-    let (began, mut last) = (stage.views.work(), (0, Vec::new()));
-    for client in 1..clients {
+    let began = stage.views.work();
+    let served = (1..clients).map(|client| {
         let (before, mut updates) = (stage.views.work(), Vec::new());
         while updates.is_empty() {
             let waited = time_of(stage.views.work() - began);
             stage.views.note_wait(connection(client), Moment(0), waited);
             updates = stage.slice(client).0;
         }
-        last = (stage.views.work() - before, updates);
-        if client >= 3 && time_of(before - began) > Duration::from_millis(350) {
-            break;
-        }
-    }
-    last
+        (stage.views.work() - before, updates)
+    });
+    // The first ones file the ticks by their keys, for all.
+    Vec::from_iter(served).split_off(2)
 }
 
 #[test]
 fn a_resume_passes_only_its_own_rows_of_each_tick() {
-    let (work, updates) = resume_in_a_crowd("m.zone = me.zone", 20);
-    assert_eq!(updates.len(), 1 + 100);
-    assert!(work < 100 * 1000, "{work}");
+    for (work, updates) in resume_in_a_crowd("m.zone = me.zone", 20) {
+        assert_eq!(updates.len(), 1 + 100);
+        assert!(work < 100 * 1000, "{work}");
+    }
 }
 
 #[test]
 fn a_resume_that_must_pass_every_row_gives_way_to_a_snapshot_in_a_crowd() {
-    let (work, updates) = resume_in_a_crowd("m.zone <= me.zone", 200);
-    assert!(matches!(updates[..], [Update::Snapshot { .. }]));
-    assert!(work < 100 * 500, "{work}");
+    for (work, updates) in resume_in_a_crowd("m.zone <= me.zone", 200) {
+        assert!(matches!(updates[..], [Update::Snapshot { .. }]));
+        assert!(work < 100 * 500, "{work}");
+    }
 }
 
 #[test]
