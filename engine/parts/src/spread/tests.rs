@@ -351,6 +351,46 @@ fn a_node_that_comes_back_is_refilled_in_seconds_and_more_slowly_once_that_makes
     }
 }
 
+/// The first node is to be emptied, or the last filled. Each keeps up with so many times the players that it ends with.
+fn assert_a_refill_delays_nobody(room: f32) {
+    let mut added_edge = vec![2000; 22];
+    (added_edge[0], added_edge[21]) = (0, 0);
+    for players in [
+        vec![3000, 0, 0, 0],
+        added_edge,
+        vec![0, 8000, 8000, 8000, 0],
+    ] {
+        let mut model = Model::new(&players);
+        let each = players.iter().sum::<u32>() / (players.len() as u32 - 1);
+        model.arrival_cost = 3.0;
+        for node in &mut model.nodes {
+            node.keeps_up_with = (room * each as f32).max(node.report.players as f32 + 1.0);
+        }
+        for period in 0..60 {
+            let now = model.run(1);
+            let late = model.nodes.iter().map(|it| it.backlog).fold(0.0, f32::max);
+            assert!(
+                late == 0.0,
+                "players wait {late} s in period {period}: {now:?}"
+            );
+        }
+        let now = model.run(0);
+        assert!(now[now.len() - 1] > each / 10 * 9, "{now:?}");
+    }
+}
+
+#[test]
+fn a_refill_delays_no_player_of_a_node_that_ends_half_full() {
+    assert_a_refill_delays_nobody(1.8);
+}
+
+/// An open bug: see journal/bugs/a-refill-delays-the-players-who-came-first.md.
+#[test]
+#[should_panic(expected = "players wait")]
+fn a_refill_delays_no_player_of_a_node_that_ends_two_thirds_full() {
+    assert_a_refill_delays_nobody(1.5);
+}
+
 #[test]
 fn a_lost_nodes_players_are_to_go_to_open_nodes_and_mostly_where_the_room_is() {
     let mut model = Model::new(&[4000, 12_000, 19_000, 5000, 0]);
