@@ -1,22 +1,30 @@
 //! Counts connections: in all, by address, and by their memory.
 //!
 //! A few connections past a limit are still let in, to be told the reason and so that an
-//! administrator can reach a full node. Any more are dropped unread.
+//! administrator can reach a full node. Only its request tells who a caller is, so some thousands
+//! more wait unread for one of those places. Any more are dropped.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep, timeout};
 use worldkeep_budget::{Reservation, Share};
 use worldkeep_net::FileUse;
 
-use crate::connection_sizes::CONNECTION_BYTES_MAX;
+use crate::connection_sizes::{CONNECTION_BYTES_MAX, WAITING_BYTES};
 
 /// How far past the node's limit connections are let in to be refused.
-const SPARE_CONNECTIONS: usize = 256;
+const SPARE_CONNECTIONS: usize = 3000;
 const SPARE_BYTES: usize = 8 << 20;
+/// For the first byte of a connection past a limit, and again for its headers.
+pub(crate) const OVER_LIMIT_TIME_MAX: Duration = Duration::from_secs(2);
+const WAIT_MAX: Duration = Duration::from_secs(10);
+/// Those who wait form no line, since one address could hold that up for all.
+const WAIT_PERIOD: Duration = Duration::from_millis(50);
 const SPARE_PER_ADDRESS: usize = 16;
 /// Fewer may be a studio's proxies, or its generators of load.
 const MANY_ADDRESSES: usize = 16;
@@ -27,6 +35,8 @@ pub(crate) struct Admission {
     memory: Share,
     /// For those past a limit. It is apart, so that an administrator gets in however far the other has shrunk.
     spare_memory: Share,
+    /// For those who wait for some of that.
+    waiting_memory: Share,
     counts: Mutex<Counts>,
 }
 
@@ -56,8 +66,15 @@ impl Admission {
             per_address_max,
             memory,
             spare_memory: Share::new(SPARE_BYTES),
+            waiting_memory: Share::new(SPARE_BYTES / 2),
             counts: Mutex::default(),
         })
+    }
+
+    /// Those past a limit come on top of the clients' memory, so a small node keeps less room for them.
+    pub fn fit_to(&self, node_bytes: usize) {
+        (self.spare_memory).set_bytes_max((node_bytes / 32).clamp(SPARE_BYTES / 4, SPARE_BYTES));
+        (self.waiting_memory).set_bytes_max(self.spare_memory.bytes_max() / 2);
     }
 
     /// As [`Admission::admit`], for a connection that takes one of the process's open files.
@@ -134,21 +151,40 @@ impl Admission {
 }
 
 impl AdmissionTicket {
-    /// Without room for so many bytes, the connection is over a limit. `None` if it must be dropped unread.
+    /// Without room for so many bytes, the connection is over a limit.
     pub fn reserve(&mut self, bytes: usize) -> Option<Reservation> {
-        let reserve = |ticket: &Self, share: &Share| {
-            let mut memory = share.reserve(0);
-            ticket.try_resize(&mut memory, bytes).then_some(memory)
-        };
-        if self.over_limit.is_none() {
-            if let Some(memory) = reserve(self, &self.admission.memory) {
-                return Some(memory);
-            }
+        if self.over_limit.is_some() {
+            return None;
+        }
+        let memory = self.reserve_in(&self.admission.memory, bytes);
+        if memory.is_none() {
             self.admission.counts().refused += 1;
             self.over_limit =
                 Some("this node takes no more connections, for want of memory".into());
         }
-        reserve(self, &self.admission.spare_memory)
+        memory
+    }
+
+    /// For a connection that is over a limit. It takes no room until it `has_spoken`. `None` if it must be dropped unread.
+    pub async fn wait_for_spare(
+        &self,
+        bytes: usize,
+        has_spoken: impl Future,
+    ) -> Option<Reservation> {
+        let _waiting = self.reserve_in(&self.admission.waiting_memory, WAITING_BYTES)?;
+        timeout(OVER_LIMIT_TIME_MAX, has_spoken).await.ok()?;
+        let end = Instant::now() + WAIT_MAX;
+        loop {
+            match self.reserve_in(&self.admission.spare_memory, bytes) {
+                None if Instant::now() < end => sleep(WAIT_PERIOD).await,
+                memory => return memory,
+            }
+        }
+    }
+
+    fn reserve_in(&self, share: &Share, bytes: usize) -> Option<Reservation> {
+        let mut memory = share.reserve(0);
+        self.try_resize(&mut memory, bytes).then_some(memory)
     }
 
     /// An address leaves as much to others as its own connections could take, up to half of the share.
@@ -211,13 +247,40 @@ mod tests {
             .count()
     }
 
+    /// As a connection does that has spoken, if it need not wait.
+    fn reserve_at_once(ticket: &mut AdmissionTicket, bytes: usize) -> Option<Reservation> {
+        let memory = ticket.reserve(bytes);
+        memory.or_else(|| ticket.reserve_in(&ticket.admission.spare_memory, bytes))
+    }
+
+    #[test]
+    fn a_connection_past_a_limit_waits_for_room_and_takes_none_while_it_is_silent() {
+        let admission = Admission::new(0, 3, Share::default());
+        let ticket = admission.admit([127, 0, 0, 1].into()).unwrap();
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        runtime.enable_time().build().unwrap().block_on(async {
+            let silent = ticket.wait_for_spare(1, std::future::pending::<()>());
+            assert!(silent.await.is_none());
+            let others = admission.spare_memory.reserve(SPARE_BYTES);
+            let leave = async {
+                sleep(3 * WAIT_PERIOD).await;
+                drop(others);
+            };
+            let (memory, ()) = tokio::join!(ticket.wait_for_spare(1, async {}), leave);
+            assert!(memory.is_some() && admission.waiting_memory.held_bytes() == 0);
+        });
+    }
+
     #[test]
     fn connections_past_the_memory_hear_why_however_far_it_has_shrunk() {
         let memory = Share::new(3 << 20);
         let admission = Admission::new(usize::MAX, 3, memory.clone());
         let connect = || {
             let mut ticket = admission.admit([127, 0, 0, 1].into())?;
-            Some((ticket.reserve(1 << 20)?, ticket.over_limit.clone()))
+            Some((
+                reserve_at_once(&mut ticket, 1 << 20)?,
+                ticket.over_limit.clone(),
+            ))
         };
         let mut all = Vec::from_iter(std::iter::from_fn(connect));
         assert_eq!(all.iter().position(|it| it.1.is_some()), Some(3));
@@ -235,7 +298,7 @@ mod tests {
         let admission = Admission::new(usize::MAX, 1000, memory.clone());
         let connect = |host: u8| {
             let mut ticket = admission.admit([192, 0, 2, host].into())?;
-            Some((ticket.reserve(24 << 10)?, ticket))
+            Some((reserve_at_once(&mut ticket, 24 << 10)?, ticket))
         };
         let mut greedy = Vec::from_iter((0..500).filter_map(|_| connect(1)));
         for (memory, ticket) in &mut greedy {

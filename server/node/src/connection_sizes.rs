@@ -14,5 +14,7 @@ pub(crate) const TUNNEL_BYTES: usize = 22 * KIB;
 pub(crate) const TUNNEL_TRIAL_BYTES: usize = 16 * KIB;
 /// A connection on the HTTP threads, which a WebSocket is until its handshake ends.
 pub(crate) const HTTP_BYTES: usize = 24 * KIB;
+/// One that is past a limit, and has not been read yet.
+pub(crate) const WAITING_BYTES: usize = 3 * KIB / 2;
 /// The most that one connection comes to, with TLS and the longest headers.
 pub(crate) const CONNECTION_BYTES_MAX: usize = HTTP_BYTES + TLS_BYTES + 56 * KIB;

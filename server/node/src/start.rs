@@ -71,6 +71,7 @@ pub fn run(
         config.clients.connections_per_address_max,
         load_budget.connections.clone(),
     );
+    admission.fit_to(node_bytes);
     let metrics = engine.sessions.metrics.clone();
     let doorkeeper = Arc::new(Doorkeeper::new(&keys, &config.sign_in, metrics));
     let udp = listen_for_datagrams(&config, listener.local_addr()?);

@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::net::TcpStream;
+use std::time::Duration;
 
 use serde_json::json;
 use tungstenite::{Message, WebSocket};
@@ -193,6 +194,24 @@ fn a_full_node_says_so_and_still_answers_its_administrator() {
     world
         .connect(0, &world.cluster.player_token("bob"))
         .unwrap();
+}
+
+/// Their requests never end, so they take all of the room in which a full node reads requests.
+#[test]
+fn a_full_node_answers_its_administrator_behind_a_crowd_that_it_is_refusing() {
+    let world =
+        World::start(options().configure(|_, config| config.clients.connections_max = Some(8)));
+    let connect = |cookie_bytes: usize| {
+        let mut socket = TcpStream::connect(world.cluster.address(0)).unwrap();
+        let cookie = "a".repeat(cookie_bytes);
+        _ = write!(socket, "GET /health HTTP/1.1\r\ncookie: {cookie}");
+        // Any faster, and threads of low priority would serve them, which a busy machine can starve.
+        std::thread::sleep(Duration::from_millis(5));
+        socket
+    };
+    let _crowd = Vec::from_iter([[40_000; 110], [10; 110]].concat().into_iter().map(connect));
+    let admin = world.stranger(0).with_token(&world.cluster.admin_token());
+    admin.status().unwrap();
 }
 
 #[test]

@@ -38,7 +38,7 @@ mod unread_body;
 mod upgrade;
 mod uploads;
 
-use std::net::Ipv4Addr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -55,10 +55,12 @@ use hyper_util::service::TowerToHyperService;
 use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
+use worldkeep_budget::Reservation;
+use worldkeep_config::Proxy;
 use worldkeep_net::SetupStream;
 use worldkeep_protocol::CloseReason;
 
-use crate::admission::AdmissionTicket;
+use crate::admission::{AdmissionTicket, OVER_LIMIT_TIME_MAX};
 use crate::connection_sizes::{HTTP_BYTES, TLS_BYTES};
 use crate::node::Node;
 use crate::{FileReader, SuccessorCheck};
@@ -79,7 +81,6 @@ const TLS_HANDSHAKE_RECORD: u8 = 22;
 const TLS_HANDSHAKE_MAX: Duration = Duration::from_secs(10);
 /// Also how long an idle connection is kept.
 const HEADERS_TIME_MAX: Duration = Duration::from_secs(20);
-const OVER_LIMIT_TIME_MAX: Duration = Duration::from_secs(2);
 const HEADERS_BYTES_MAX: usize = 64 << 10;
 
 /// What every handler can reach.
@@ -136,7 +137,7 @@ pub(crate) async fn serve(
             let (node, routes) = (Arc::clone(node), routes.clone());
             crowd.spawn(crate::clock::now(), socket, move |socket, way_out| {
                 let client = (socket, Arc::new(ticket), is_proxy);
-                serve_connection(node, client, routes, way_out)
+                admit_connection(node, client, routes, way_out)
             });
         }
     }
@@ -200,32 +201,60 @@ fn routes() -> Router<Arc<Gateway>> {
         .layer(middleware::from_fn(allow_any_origin))
 }
 
-async fn serve_connection(
+/// The ticket of the `client` for whom a proxy's connection speaks, if any.
+fn ticket_for(
+    node: &Node,
+    client: Option<IpAddr>,
+    connection: &Arc<AdmissionTicket>,
+) -> Option<Arc<AdmissionTicket>> {
+    let connection = Arc::clone(connection);
+    match client {
+        Some(client) => (node.admission.admit_behind(Some(connection), client)).map(Arc::new),
+        None => Some(connection),
+    }
+}
+
+async fn admit_connection(
     node: Arc<Node>,
     (mut socket, mut ticket, is_proxy): (TcpStream, Arc<AdmissionTicket>, bool),
     routes: Router,
     way_out: WayOut,
 ) {
-    let (node, closing, admission) = (&node, &node.http_closing, &node.admission);
     let proxy = node.config.clients.proxy.as_ref().filter(|_| is_proxy);
-    let ticket_for = |client, connection: &Arc<AdmissionTicket>| match client {
-        Some(client) => {
-            (admission.admit_behind(Some(Arc::clone(connection)), client)).map(Arc::new)
-        }
-        None => Some(Arc::clone(connection)),
-    };
     if proxy.is_some_and(|it| it.header.is_none()) {
         let client = proxies::client_in_preamble(&mut socket);
         match tokio::time::timeout(TLS_HANDSHAKE_MAX, client).await {
-            Ok(Ok(client)) if let Some(own) = ticket_for(client, &ticket) => ticket = own,
+            Ok(Ok(client)) if let Some(own) = ticket_for(&node, client, &ticket) => ticket = own,
             _ => return,
         }
     }
-    let tls_bytes = node.certificate.as_ref().map_or(0, |_| TLS_BYTES);
+    let bytes = HTTP_BYTES + node.certificate.as_ref().map_or(0, |_| TLS_BYTES);
     let own = Arc::get_mut(&mut ticket).expect("no request has it yet");
-    let Some(memory) = own.reserve(HTTP_BYTES + tls_bytes) else {
-        return;
+    let memory = match own.reserve(bytes) {
+        None => own.wait_for_spare(bytes, socket.peek(&mut [0])).await,
+        memory => memory,
     };
+    if let Some(memory) = memory {
+        // Apart, so that a connection is small while it waits.
+        Box::pin(serve_connection(
+            &node,
+            (socket, ticket, memory),
+            proxy,
+            routes,
+            way_out,
+        ))
+        .await;
+    }
+}
+
+async fn serve_connection(
+    node: &Node,
+    (socket, ticket, memory): (TcpStream, Arc<AdmissionTicket>, Reservation),
+    proxy: Option<&Proxy>,
+    routes: Router,
+    way_out: WayOut,
+) {
+    let closing = &node.http_closing;
     let (stream, routes) = match node.certificate.as_ref().map(|it| it.acceptor()) {
         None => (SetupStream::Plain(socket), routes),
         Some(tls) => match tokio::time::timeout(TLS_HANDSHAKE_MAX, secure(socket, tls)).await {
@@ -250,7 +279,7 @@ async fn serve_connection(
             let room = BodyRoom::new(&node.load_budget.http);
             let way_out =
                 (request.uri().path() != worldkeep_protocol::PATH).then(|| way_out.clone());
-            let admitted = ticket_for(client, &ticket).map(|ticket| {
+            let admitted = ticket_for(node, client, &ticket).map(|ticket| {
                 request.extensions_mut().insert(Arc::clone(&ticket));
                 request.extensions_mut().insert(Arc::clone(&room));
                 let answer =

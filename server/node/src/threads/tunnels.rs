@@ -223,7 +223,7 @@ impl Host for Thread {
     fn admit(&mut self, from: IpAddr) -> Option<Self::Place> {
         let mut ticket = self.admission.admit(from)?;
         let memory = ticket.reserve(TUNNEL_BYTES + TUNNEL_TRIAL_BYTES)?;
-        ticket.over_limit.is_none().then_some((ticket, memory))
+        Some((ticket, memory))
     }
 
     fn send_packet(&mut self, to: SocketAddr, packet: &[u8]) {

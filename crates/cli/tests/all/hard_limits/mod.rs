@@ -110,9 +110,7 @@ fn a_small_voter_takes_the_connections_that_fit_and_tells_the_next_why_not() {
         idle.extend((0..50).map(|_| TcpStream::connect(cluster.address(0)).unwrap()));
         (call().err()).filter(|it| it.to_string().contains("for want of memory"))
     });
-    eventually("an administrator's answer", || {
-        api(cluster.admin_token()).status().ok()
-    });
+    api(cluster.admin_token()).status().unwrap();
     drop(idle);
     eventually("room again", || call().ok());
 }
