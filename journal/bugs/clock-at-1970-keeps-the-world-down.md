@@ -14,5 +14,6 @@ earliest time that the voters' clocks allow, as tokens do. That was checked on p
 
 **Left.** A wall clock before 1970 or after 9999 still ends a node. hyper formats the date at each poll of a connection, even with its `Date` header off, and panics on those years. Linux
 cannot be set to either: its `timespec64_valid_settod` allows only 1970 to 2232. So the test needed a preloaded library to get there.
+Two ways were reasoned about, and neither was built. Not polling HTTP connections at such a time would leave a voter that no operator can reach, where its end now tells of the clock. A patched copy of the date library would have to be kept for good.
 
 **Test.** `links_between_nodes_do_not_go_by_the_wall_clock` holds the fixed time. Only the script moves a clock.

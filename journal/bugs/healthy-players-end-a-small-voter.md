@@ -12,6 +12,7 @@ The same was true of packers, TLS, tunnels, idle HTTP sessions, and connections 
 **Cost.** A small node that is nearly full refuses part of a burst of handshakes, whose clients try again. That was 400 of the 5,000, who came 1,000 at a time.
 
 **A second tester** had 10,000 players join first, and then grew the world. The voter died in two runs of four, and otherwise peaked at 243 and 246 MiB, where it ends at 248. It closed only as many connections as its excess came to, and a busy thread dropped any order older than 200 ms.
-Now it closes the whole surplus within about two seconds. It lived in three runs, with peaks of 246, 239 and 231. That is too near to call it mended, so it stays a known issue, and no test covers the closing.
+Now it closes the whole surplus within about two seconds. It lived in three runs, with peaks of 246, 239 and 231. That is too near to call it mended, so it stays a known issue.
+The closing got its test later, in `hard_limits/surplus.rs`. Of 2,600 players on 128 MiB, at most 1,400 may be left. With the closing as it was before, 1,747 were.
 
 **Tests.** The three `a_small_voter_` tests in `crates/cli/tests/all/hard_limits`.

@@ -7,6 +7,7 @@
 mod crowd;
 mod loads;
 mod stage;
+mod surplus;
 
 use std::net::TcpStream;
 use std::ops::Range;

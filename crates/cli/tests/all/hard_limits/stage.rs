@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use worldkeep_admin::LocalOptions;
+use worldkeep_config::Encryption;
 
 use super::setting;
 use crate::guild::build;
@@ -30,6 +31,15 @@ pub struct Stage {
 impl Stage {
     /// A limit on data also changes the allocator. Without one, only the test watches the setting.
     pub fn new(mib: u64, threads: usize, has_ulimit: bool) -> Self {
+        Self::of(mib, threads, has_ulimit, None)
+    }
+
+    /// Its connections take over twice the memory.
+    pub fn with_tls(mib: u64, threads: usize) -> Self {
+        Self::of(mib, threads, false, Some(Encryption::On))
+    }
+
+    fn of(mib: u64, threads: usize, has_ulimit: bool, tls: Option<Encryption>) -> Self {
         rlimit::increase_nofile_limit(u64::MAX).unwrap();
         // As docs/guide/memory.md counts the threads' stacks.
         let limit = match has_ulimit {
@@ -43,8 +53,9 @@ impl Stage {
         fs::write(&path, text).unwrap();
         fs::set_permissions(&path, fs::Permissions::from_mode(0o755)).unwrap();
         let (module, options) = (build("bazaar"), LocalOptions::new(path).threads(threads));
-        let world =
-            World::without_module(options.configure(move |_, it| it.memory_mib = Some(mib)));
+        let world = World::without_module(options.configure(move |_, it| {
+            (it.memory_mib, it.clients.tls) = (Some(mib), tls.unwrap_or(it.clients.tls));
+        }));
         (world.cluster.admin(0).publish(&module, Default::default())).unwrap();
         Stage {
             world,
@@ -57,6 +68,13 @@ impl Stage {
 
     /// Leaves the world three quarters full, so that small tables can still grow.
     pub fn fill(&mut self) {
+        let status = self.world.cluster.admin(0).status().unwrap();
+        self.grow_to(status.world_bytes_max / 4 * 3);
+        self.world.cluster.wait_until_agreed().unwrap();
+        self.primary = self.world.cluster.primary().unwrap();
+    }
+
+    pub fn grow_to(&self, world_bytes: u64) {
         for first in (0..10 * ZONES).step_by(500) {
             self.commit("stock", json!([first, 500, 1000]));
         }
@@ -65,13 +83,11 @@ impl Stage {
         }
         for first in (0..).step_by(1000) {
             let status = self.world.cluster.admin(0).status().unwrap();
-            if status.world_bytes > status.world_bytes_max / 4 * 3 {
+            if status.world_bytes > world_bytes {
                 break;
             }
             self.commit("weigh_down", json!([first, 1000, 1000]));
         }
-        self.world.cluster.wait_until_agreed().unwrap();
-        self.primary = self.world.cluster.primary().unwrap();
     }
 
     pub fn commit(&self, call: &str, arguments: Value) {
