@@ -46,6 +46,8 @@ With the shedding, and all loads at once:
 | 4,096 | 2,516 |
 
 No voter died, but those of 96 and 128 MiB can still pass their setting. There heaptrack shows 50 KB for each connection that catches up, and four times its result for the one long read that may always go on. Both are in `engine/views`, and reserve nothing.
+Later, with connections counted, all loads at once took 87 MiB of 96. A mix with 5,000 players and 16 session threads took 98, before the room for refused connections was cut to a small node's size.
+The known issue's script peaks at 99 MiB of 96, but 35 of those are the program's own file, which the kernel can drop. Its anonymous memory peaks at 63.
 No cgroup was tried. With shares of 40 and 1,500 bytes for downloads, and of the writer's queue for its mailbox, 631 seeds of the simulator kept every promise. That setting is not among its scenarios.
 
 ## What it costs the session threads

@@ -15,4 +15,14 @@ The same was true of packers, TLS, tunnels, idle HTTP sessions, and connections 
 Now it closes the whole surplus within about two seconds. It lived in three runs, with peaks of 246, 239 and 231. That is too near to call it mended, so it stays a known issue.
 The closing got its test later, in `hard_limits/surplus.rs`. Of 2,600 players on 128 MiB, at most 1,400 may be left. With the closing as it was before, 1,747 were.
 
+**What failed: closing them sooner.** A build closed the surplus as soon as the room until 7/8 was less than the clients' memory, so that a burst would still fit. These are single runs of debug builds on a very busy machine.
+
+| Voter and players | Peak in MiB, as now | Closing sooner | Players left, as now | Closing sooner |
+| --- | --- | --- | --- | --- |
+| 128 MiB, 1,800 with TLS | 109 | 111 | 1,800 | 1,208 |
+| 256 MiB, 9,500, with 4 KB for each three times a second | 193 | 188 | 9,500 | 6,714 |
+| The same in a fuller world, with 28 KB up to ten times a second | 202 | 198 | 9,248 | 5,876 |
+
+It dropped a third of the players for 5 MiB at most, so it was not kept. Why closing frees so little was not traced. None of these loads came near the tester's 246 MiB, perhaps because the busy machine spread each burst out.
+
 **Tests.** The three `a_small_voter_` tests in `crates/cli/tests/all/hard_limits`.
