@@ -250,7 +250,7 @@ fn assert_edge_serves_the_new_history(cluster: &mut Cluster, seed: u64) -> bool 
         cluster.run(ms(5_000));
     }
     let status = cluster.status(FIRST_EDGE);
-    assert!(status.serving, "seed {seed}: {status:?}");
+    assert!(status.serving && status.lag < ms(100), "{seed}: {status:?}");
     assert_eq!(status.counters.restores, 1 + u64::from(has_reloaded));
     has_reloaded
 }
