@@ -137,6 +137,16 @@ fn swings_of_syncs_and_stalls_of_the_primary_get_nobody_refused_while_there_is_r
     assert_eq!(Vec::from_iter(missed), []);
 }
 
+/// Expected to fail, as docs/known-issues.md says. Of the first 260 seeds, only this one does.
+#[test]
+#[should_panic(expected = "calls are refused")]
+fn a_rare_swing_of_syncs_gets_nobody_refused_while_there_is_room() {
+    let random = &mut Rng::with_seed(170);
+    let seconds = Swings::draw(random).play(random);
+    let refused = seconds.iter().map(|it| it.refused).sum::<usize>();
+    assert_eq!(refused, 0, "calls are refused");
+}
+
 /// Plays the worlds whose narrow part is a disk that also has long syncs, or else the others.
 fn assert_short_queues(seeds: std::ops::Range<u64>, of_slow_disks: bool) {
     let missed = seeds.filter_map(|seed| {
