@@ -27,7 +27,7 @@ The counts are of seeds with three voters that failed.
 I had expected the first design to be enough. But a node that restarts or is cut off gets old times from the log, so its reading had already fallen before the era began.
 
 Of the last two seeds, one had a Hello that was held through a restart. Its Welcome could not rule out the client's old bounds, so the SDKs now wait for a `Pong` if a Welcome is over 50 ms below them.
-In the other, one clock was wrong on top of the common step, and the primary's time stayed 30 s behind its edges'. That call was 185 ms late. It is not mended, and these seeds now leave out faults of single clocks.
+In the other, one clock was wrong on top of the common step, and the primary's time stayed 30 s behind its edges'. That call was 185 ms late. These seeds then left out faults of single clocks, until [that was mended](bugs/late-calls-after-a-leap-or-a-missed-step.md#with-faults-of-single-clocks).
 
 **Cost.** After a failover, calls that expire wait for one more commit. A node keeps 16 bytes for each pending one. A call whose reading the node cannot place is refused, for 30 s after such an era began.
 

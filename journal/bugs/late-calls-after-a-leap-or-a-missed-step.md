@@ -28,7 +28,22 @@ Without that end, a client that keeps a good reading from a nearer node would ha
 
 **Cost.** In those 30 s, a client that changes nodes has its calls expire early by the step, for about a second. A world whose clocks were never set back loses no step.
 
+## With faults of single clocks
+
+A model that read the mends noticed that these seeds still left out wrong clocks on single machines, and excused every call of a client that had restarted.
+Those faults are back, and a saved call is excused only in a run whose clocks have stepped. A jump of any wall clock counts as such a step, since it may be the sole voter's. Two of 400 seeds then had late calls.
+
+- In 500000153, an edge's time leapt by 30 s before it heard that the world had lost 3 s, so it took too little off. A new era now has a large leap measured anew.
+  Doing that for any leap expired a call 0.9 s early in 2500000033, with no clock at fault, because the era's record came late to a node that had just started.
+- In 500000002, the only two running voters' clocks were a year apart, so the world lost its outage without ever being ahead. A node that starts while the clocks differ by over a second now distrusts earlier readings too.
+
+## Early refusals that are left
+
+A model that recorded clients found calls refused for 25 s and more, after the clocks had been set back and put right. The node takes off what the world lost since a client's reading, and credits no step forward.
+The client keeps that reading while later round trips are longer. Having the SDKs take the next reading after each expiry was only reasoned about: expiries come in stalls, when that reading is the worst. No mend was tried.
+
 ## Tests
 
 `a_call_expires_on_time_though_its_nodes_time_has_leapt_ahead_of_the_writers` and `a_call_expires_on_time_by_the_reading_of_a_node_that_had_missed_a_lost_step` fail without the mends.
-The fixed seeds with lost time are now 200 of each kind in place of 80, which includes both seeds. The first 400 of each of the three kinds pass.
+So do `a_call_expires_on_time_if_the_world_loses_a_step_behind_its_nodes_leap` and `a_call_expires_on_time_after_an_outage_that_two_clocks_could_not_measure`.
+The fixed seeds with lost time are now 200 of each kind in place of 80. With the faults of single clocks, the first two seeds draw other runs than they did.

@@ -48,6 +48,14 @@ impl TimeLeaps {
         }
     }
 
+    /// The time from before the leap was that of the last era, and proves nothing any more.
+    /// A small rest stays as it is, since the record that begins an era often comes late.
+    pub fn begin_era(&mut self) {
+        if self.unproven >= LOG_DELAY_MAX {
+            self.unproven = Duration::MAX;
+        }
+    }
+
     /// Takes how far the reading is ahead of a record that has just arrived.
     #[inline]
     pub fn note_record(&mut self, now: Moment, lead: Duration) {

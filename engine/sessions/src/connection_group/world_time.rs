@@ -21,6 +21,8 @@ use worldkeep_state::ClockEra;
 
 /// The agreed time takes shorter steps back while this machine's steady clock is fast.
 const SET_BACK_MIN: Duration = Duration::from_millis(250);
+/// Slow answers alone leave the agreed time less vague than this.
+const SPREAD_MAX: Duration = Duration::from_secs(1);
 /// What the world can lose before a node has read the voters' clocks again.
 const UNNOTICED_LOSS_MAX: Duration = Duration::from_millis(70);
 /// A slowdown that is forgotten counts as part of the next one, which makes no call late.
@@ -171,6 +173,7 @@ impl WorldTime {
         let told_until = self.highest.wall;
         // The world may go on from the very time that it had reached before.
         self.logged = Timestamp::default();
+        self.leaps.begin_era();
         self.note_logged(Clock {
             wall: logged,
             ..own
@@ -353,9 +356,11 @@ impl WorldTime {
             return;
         }
         self.first_welcome = Some(told.clock.wall);
-        // The era may have begun with a lost step only if the world has been ahead of the clocks.
+        // The era may have begun with a lost step only if the world has been ahead of the clocks,
+        // or if no two clocks could show how long the outage was.
         let (start, is_ahead) = (self.era.start(), self.slowdown.lead > SET_BACK_MIN);
-        self.doubted_until = match start <= self.slow_until || is_ahead {
+        let do_clocks_differ = self.spread > SPREAD_MAX;
+        self.doubted_until = match start <= self.slow_until || is_ahead || do_clocks_differ {
             _ if self.era == ClockEra::default() => Timestamp::default(),
             true => start + UNSEEN_OUTAGE_MAX,
             false => self.slow_until,

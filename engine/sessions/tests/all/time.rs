@@ -457,6 +457,54 @@ fn a_call_expires_on_time_by_the_reading_of_a_node_that_had_missed_a_lost_step()
     assert!(world.runs(world.step(100)), "it was refused early");
 }
 
+#[test]
+fn a_call_expires_on_time_if_the_world_loses_a_step_behind_its_nodes_leap() {
+    let mut world = SlowWorld::new(Duration::ZERO);
+    world.names_reading = true;
+    world.rig.finish_upgrade();
+    world.run_ms(4000);
+    let mut agreed = world.rig.clock;
+    agreed.wall = agreed.wall + 30_000 * MS;
+    world.rig.group.set_agreed_time(agreed, Duration::ZERO);
+    // The node's own clocks both run on, so it sees no leap of theirs.
+    let own = world.rig.clock.at(world.rig.clock.now + 2000 * MS);
+    world.rig.group.note_own_clock(own);
+    world.rig.clock.now = own.now;
+    world.rig.writer.doubt_time();
+    world.rig.run_ms(5);
+    world.ping_at_once();
+    assert!(!world.runs_after(400 * MS, world.step(300)));
+}
+
+#[test]
+fn a_call_expires_on_time_after_an_outage_that_two_clocks_could_not_measure() {
+    let mut world = SlowWorld::new(Duration::ZERO);
+    world.names_reading = true;
+    world.rig.finish_upgrade();
+    world.run_ms(1000);
+    let late = world.step(1000);
+    world.rig.clock.now = world.rig.clock.now + 2000 * MS;
+    world.rig.writer.doubt_time();
+    world.rig.restart_node();
+    let mut behind = world.rig.clock;
+    behind.wall = behind.wall - 600_000 * MS;
+    world.rig.group.set_agreed_time(behind, 602_000 * MS);
+    [world.ticker, world.player] = [1, 2].map(|player| world.rig.join(hello(player, &[])));
+    assert!(!world.runs(late));
+}
+
+/// Expected to fail, as docs/known-issues.md says.
+#[test]
+#[should_panic(expected = "it ran late")]
+fn a_call_expires_on_time_after_a_small_jump_of_its_nodes_steady_clock() {
+    let mut world = SlowWorld::new(Duration::ZERO);
+    world.names_reading = true;
+    world.run_ms(4000);
+    world.rig.clock.now = world.rig.clock.now + 200 * MS;
+    world.ping_at_once();
+    assert!(!world.runs_after(450 * MS, world.step(300)), "it ran late");
+}
+
 /// Expected to fail, as docs/known-issues.md says.
 #[test]
 #[should_panic(expected = "it was refused early")]
@@ -467,6 +515,24 @@ fn a_reading_from_before_the_clocks_went_forward_expires_no_call() {
     world.rig.clock.wall = world.rig.clock.wall + 2000 * MS;
     world.run_ms(100);
     assert!(world.runs(world.step(1000)), "it was refused early");
+}
+
+/// Expected to fail, as docs/known-issues.md says.
+#[test]
+#[should_panic(expected = "it was refused early")]
+fn a_reading_from_before_the_clocks_were_wrong_for_a_while_expires_no_call() {
+    let mut world = SlowWorld::new(Duration::ZERO);
+    world.names_reading = true;
+    world.ping();
+    let right = world.rig.clock;
+    world.to_lose = 30_000 * MS;
+    world.run_ms(6000);
+    (world.to_lose, world.rig.clock) = (Duration::ZERO, right.at(world.rig.clock.now));
+    for _ in 0..4 {
+        world.run_ms(1000);
+        world.ignore_a_pong();
+    }
+    assert!(world.runs(world.step(500)), "it was refused early");
 }
 
 /// Expected to fail, as docs/known-issues.md says. The node hears just what it would after no outage at all.

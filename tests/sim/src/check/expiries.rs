@@ -1,6 +1,6 @@
 //! Holds each call's expiry against true time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use worldkeep_schema::{Moment, RequestId, Timestamp};
@@ -18,6 +18,7 @@ pub(crate) struct Expiries {
     deadlines: BTreeMap<u64, (usize, Moment)>,
     /// The serials of the calls that were sent with an expiry. An older save may use an ID again.
     sent: BTreeMap<RequestId, Vec<u64>>,
+    saved: BTreeSet<u64>,
     /// Calls are then refused early until their clients have read the clock again.
     pub have_clocks_stepped: bool,
     /// When a writer first ran at each world time.
@@ -29,9 +30,9 @@ impl Expiries {
         self.deadlines.insert(serial, (player, deadline));
     }
 
-    /// A save holds only the world's time, and nobody can know what that lost while every node was down.
-    pub fn excuse_saved_calls(&mut self, player: usize) {
-        self.deadlines.retain(|_, it| it.0 != player);
+    pub fn note_saved_calls(&mut self, player: usize) {
+        let own = self.deadlines.iter().filter(|(_, it)| it.0 == player);
+        self.saved.extend(own.map(|(serial, _)| serial));
     }
 
     pub fn proposed(&mut self, world_time: Timestamp, now: Moment) {
@@ -69,9 +70,11 @@ impl Expiries {
             return Ok(());
         };
         let lateness = self.true_times[&world_time].since(deadline);
+        // A save holds only the world's time, and nobody can know what that lost while every node was down.
+        let is_excused = self.have_clocks_stepped && self.saved.contains(&serial);
         check!(
             Time,
-            lateness <= LATENESS_MAX,
+            lateness <= LATENESS_MAX || is_excused,
             "call {serial} ran {lateness:?} after its expiry at {deadline:?}"
         );
         Ok(())

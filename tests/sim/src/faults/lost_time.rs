@@ -18,8 +18,6 @@ impl Simulation {
         use Fault::*;
         self.scenario.has_lost_time = true;
         let faults = &mut self.scenario.faults;
-        // Expiries are promised only while steady clocks are steady, and the voters' clocks agree.
-        faults.retain(|it| !matches!(it, MonotonicJump | WrongClock | WallClockJump));
         let count = faults.len().max(4);
         let added = [SetClocks, Freeze, PauseInCall, Blackout];
         faults.extend(added.into_iter().cycle().take(count));

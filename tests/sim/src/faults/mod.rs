@@ -334,6 +334,7 @@ impl Simulation {
             }
             Fault::WallClockJump => {
                 self.faults.has_upset_time = true;
+                self.oracle.expiries.have_clocks_stepped = true;
                 let reach = self.agenda.pick(&[100_000, 5_000_000, 600_000_000]);
                 self.machines[machine].wall_skew_micros = self.agenda.random.i64(-reach..reach);
             }

@@ -106,7 +106,7 @@ impl Simulation {
         player.client.insert(Client::new(config)).allow_moves();
         player.predates_module = self.oracle.model.edition.is_none();
         player.witness.restart();
-        self.oracle.expiries.excuse_saved_calls(number);
+        self.oracle.expiries.note_saved_calls(number);
         if let Some(devices) = self.devices.as_mut().filter(|_| number != 0) {
             devices.sign_in(self.agenda.now, number);
         }
