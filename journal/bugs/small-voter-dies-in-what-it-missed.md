@@ -52,7 +52,7 @@ The format level could not mark that place, since an upgraded world has level 5 
 In a trial, 0.3.0 ran the hook on voters of 4 GiB, and then went on with `memory_mib = 128`. The upgrade stopped all three before this mend, and none after it.
 
 **What is left.** The measure is cautious: the hook's million rows make a world of 102 MiB, and count as about 290 while they are applied. A log that an earlier release wrote is not measured strictly, so a large call in it can still kill a small voter.
-A second reader found that going by one number has a price: a voter whose setting overstates its memory is not strict, and dies in a large call that it missed. That has a test which is expected to fail.
+A second reader found that going by one number has a price: a voter whose setting overstates its memory is not strict, and dies in a large call that it missed. Both [now wait](voter-runs-out-at-each-start.md).
 A voter that could hold the world as it is now may thus wait for the sake of one old record, since it never skips to a later checkpoint.
 The log that is on its way takes about 30 MiB whatever the setting, so a very small voter may pass its setting a little. With the setting alone, two of five starts at 96 MiB peaked at 99 and 104, and 17 from 125 MiB on kept to it.
 

@@ -66,6 +66,7 @@ fn checked(block: *mut u8) -> *mut u8 {
 #[cold]
 fn stop() {
     if let Some(line) = LAST_WORDS.get() {
+        worldkeep_node::note_exhaustion();
         worldkeep_system::exit_saying(line)
     }
 }

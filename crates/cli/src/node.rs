@@ -26,6 +26,10 @@ const FORMAT_LEVEL: &str = "WORLDKEEP_FORMAT_LEVEL";
 const SIZES: &str = "WORLDKEEP_SIZES";
 /// Set for a node that has restarted itself.
 const HAS_RESTARTED: &str = "WORLDKEEP_HAS_RESTARTED";
+/// How many of its starts in a row have run out of memory.
+const EXHAUSTED_STARTS: &str = "WORLDKEEP_EXHAUSTED_STARTS";
+/// Set for the run that follows one of those.
+const WAITS_FOR_MEMORY: &str = "WORLDKEEP_WAITS_FOR_MEMORY";
 
 #[derive(Args)]
 pub struct Node {
@@ -126,6 +130,19 @@ impl Node {
         if std::env::var_os(HAS_RESTARTED).is_some() {
             worldkeep_node::start_gently();
         }
+        let waits_for_memory = std::env::var_os(WAITS_FOR_MEMORY).is_some();
+        let exhausted_starts = std::env::var(EXHAUSTED_STARTS).unwrap_or_default();
+        let exhausted_starts: u32 = exhausted_starts.parse().unwrap_or(0);
+        if waits_for_memory {
+            worldkeep_node::wait_for_memory(exhausted_starts);
+        } else if config.id.is_some() {
+            worldkeep_node::restart_if_start_is_exhausted(
+                this_command(&program).env(WAITS_FOR_MEMORY, "1").env(
+                    EXHAUSTED_STARTS,
+                    exhausted_starts.saturating_add(1).to_string(),
+                ),
+            );
+        }
         let (file, source) = (self.file.clone(), self.source());
         let read_file = move || {
             NodeConfig::load_with(file.as_deref(), &Variables::among(std::env::vars_os()))
@@ -142,7 +159,10 @@ impl Node {
             Exit::Restart => {
                 LOG_OUTPUT.flush();
                 let mut command = this_command(&program);
-                command.env(HAS_RESTARTED, "1");
+                command.env(HAS_RESTARTED, "1").env_remove(WAITS_FOR_MEMORY);
+                if !waits_for_memory {
+                    command.env_remove(EXHAUSTED_STARTS);
+                }
                 if worldkeep_node::give_up_stop_signals() {
                     return Ok(());
                 }

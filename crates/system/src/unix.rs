@@ -1,8 +1,10 @@
 //! Linux and macOS.
 
+use std::ffi::{CString, OsString};
 use std::fs::{DirBuilder, File, Metadata, OpenOptions};
 use std::io;
 pub use std::os::fd::{AsFd as AsHandle, AsRawFd as AsRawSocket, OwnedFd as OwnedHandle};
+use std::os::unix::ffi::OsStringExt;
 pub use std::os::unix::fs::FileExt as ReadWriteAt;
 use std::os::unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::os::unix::process::CommandExt;
@@ -166,6 +168,41 @@ pub fn shield_from_ctrl_c(child: &mut Command) -> &mut Command {
 /// Has this process run another program. It returns only if it fails.
 pub fn replace_process(mut next: Command) -> io::Error {
     next.exec()
+}
+
+/// A program with its arguments and variables, which a process can become without allocating.
+pub struct PreparedProgram {
+    /// The addresses of strings that are never freed. Both lists end with zero.
+    arguments: Vec<usize>,
+    variables: Vec<usize>,
+}
+
+impl PreparedProgram {
+    /// The command must name its program by a path.
+    pub fn of(command: &Command) -> Option<Self> {
+        fn addresses(strings: impl Iterator<Item = OsString>) -> Option<Vec<usize>> {
+            let address =
+                |it: OsString| Some(CString::new(it.into_vec()).ok()?.into_raw() as usize);
+            strings.map(address).chain([Some(0)]).collect()
+        }
+        let is_kept = |(name, _): &(OsString, _)| command.get_envs().all(|(it, _)| it != name);
+        let set = (command.get_envs()).filter_map(|(name, it)| Some((name.into(), it?.into())));
+        let variables = std::env::vars_os().filter(is_kept).chain(set);
+        let arguments = [command.get_program()]
+            .into_iter()
+            .chain(command.get_args());
+        Some(Self {
+            arguments: addresses(arguments.map(OsString::from))?,
+            variables: addresses(variables.map(|(name, it)| [name, it].join("=".as_ref())))?,
+        })
+    }
+
+    /// It returns only if it fails.
+    pub fn replace_process(&self) {
+        let (arguments, variables) = (self.arguments.as_ptr(), self.variables.as_ptr());
+        // SAFETY: both are lists of live strings that end with a null pointer.
+        unsafe { libc::execve(self.arguments[0] as _, arguments.cast(), variables.cast()) };
+    }
 }
 
 /// Writes to standard error and exits with 1. It allocates nothing, and waits for no lock, nor long for a reader.

@@ -173,6 +173,16 @@ pub fn replace_process(_: Command) -> io::Error {
     io::ErrorKind::Unsupported.into()
 }
 
+pub struct PreparedProgram(());
+
+impl PreparedProgram {
+    pub fn of(_: &Command) -> Option<Self> {
+        None
+    }
+
+    pub fn replace_process(&self) {}
+}
+
 pub fn exit_saying(words: &str) -> ! {
     _ = (winapi_util::HandleRef::stderr().as_file()).write_all(words.as_bytes());
     std::process::exit(1)

@@ -1,5 +1,6 @@
 //! How much memory this node has, and what it tells the cluster and its operator of that.
 
+pub(crate) mod exhausted_start;
 pub(crate) mod watch;
 
 pub(crate) use watch::keep_watching_use;

@@ -238,6 +238,7 @@ impl Node {
         _ = tokio::time::timeout(GENTLE_START_MAX, self.wait_until_started()).await;
         crate::process::end_gentle_start();
         self.wait_until_started().await;
+        crate::memory::exhausted_start::end_start();
     }
 
     async fn wait_until_started(&self) {

@@ -460,6 +460,7 @@ fn spawn_parts(
     {
         threads::sessions::spawn(number, group, poll, ports.next(), &router, load_budget)?;
     }
+    memory::exhausted_start::give_up_world_if_waiting(&router)?;
     threads::replica::spawn(parts.replica, replica_poll, links, token_clock, &router)?;
     threads::stall_timer::spawn(&router)?;
     Ok(router)

@@ -12,6 +12,11 @@ const HANDLER_TIME: Duration = Duration::from_millis(10);
 /// Set by any such signal, even after nothing waits for one any more.
 static HAS_COME: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
 
+/// After this, [`give_up_stop_signals`] allocates nothing.
+pub(crate) fn prepare() {
+    LazyLock::force(&HAS_COME);
+}
+
 /// For a process that is about to run its program again, which would forget a signal that it has
 /// handled. From now on one ends it at once. Returns whether one has come already.
 pub fn give_up_stop_signals() -> bool {

@@ -430,7 +430,7 @@ fn kib_of(world: &World, node: usize, line: &str) -> u64 {
 
 /// Limits a running node to what it has by this line of its status, and `bytes` more.
 #[cfg(target_os = "linux")]
-fn leave_room(world: &World, node: usize, line: &str, bytes: u64) {
+pub fn leave_room(world: &World, node: usize, line: &str, bytes: u64) {
     let pid = world.cluster.pid(node).unwrap();
     let kib = kib_of(world, node, line);
     let resource = match line {

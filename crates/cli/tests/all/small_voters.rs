@@ -9,6 +9,7 @@ use worldkeep_admin::{LocalOptions, PublishOptions};
 use worldkeep_schema::write_bytes;
 
 use crate::guild::build;
+use crate::host_limits::leave_room;
 use crate::world::{PROGRAM, World, eventually};
 
 const VOTER: usize = 2;
@@ -30,7 +31,7 @@ impl Field {
         let script = tempfile::tempdir().unwrap();
         let program = script.path().join("limited");
         let text = format!(
-            "#!/bin/sh\nfor it; do [ -e \"$it.kib\" ] && ulimit -d $(cat \"$it.kib\"); done\n\
+            "#!/bin/sh\nfor it; do [ -e \"$it.kib\" ] && ulimit -S -d $(cat \"$it.kib\"); done\n\
              exec '{PROGRAM}' \"$@\"\n"
         );
         fs::write(&program, text).unwrap();
@@ -238,10 +239,17 @@ fn voters_whose_setting_overstates_their_memory_apply_what_the_writer_accepts() 
 }
 
 #[test]
-#[should_panic = "with 96 MiB"]
 fn a_voter_whose_setting_overstates_its_memory_outlives_a_large_transaction_that_it_missed() {
     let mut field = Field::new(VOTER, "sign", 20_000);
     field.call("read_signs", json!([20_000]));
     field.has_true_setting = false;
-    field.start(96);
+    assert!(!field.start(96));
+    field.call("order_seeds", json!([0]));
+    // It tries again by itself, and needs no more than a higher limit by then.
+    leave_room(&field.world, VOTER, "VmData:", 1 << 30);
+    eventually("its next try", || {
+        let status = field.world.cluster.admin(VOTER).status().ok()?;
+        status.serving.then_some(())
+    });
+    field.world.cluster.wait_until_agreed().unwrap();
 }

@@ -99,6 +99,7 @@ pub(crate) fn keep_watching_use() -> ! {
             (machine, read_at) = (machine_bytes(), Instant::now());
         }
         if let Some(machine) = machine.filter(|&machine| is_exhausted(held, machine)) {
+            super::exhausted_start::note_exhaustion();
             process::fail(&format!(
                 "this node has run out of memory, with {} of {} MiB in use; give it more",
                 held / MIB,
