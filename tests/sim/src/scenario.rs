@@ -31,6 +31,7 @@ pub(crate) struct Scenario {
     pub is_cramped: bool,
     /// Whether calls expire, and clocks go wrong together.
     pub has_lost_time: bool,
+    pub has_short_reads: bool,
     pub action_gap_max: Duration,
     pub turn_delay_max: Duration,
     pub network_delay_max: Duration,
@@ -64,6 +65,7 @@ impl Scenario {
             has_swap: false,
             is_cramped: false,
             has_lost_time: false,
+            has_short_reads: false,
             action_gap_max: millis(agenda.pick(&[100, 200, 400, 1_500])),
             turn_delay_max: Duration::from_micros(agenda.pick(&[20, 300, 3_000])),
             network_delay_max: Duration::from_micros(agenda.pick(&[200, 2_000, 15_000])),

@@ -12,8 +12,8 @@ use crate::cramped::FIRST_CRAMPED_SEED;
 use crate::faults::{
     Copies, FIRST_ONE_VOTER_SEED, FIRST_READ_ERROR_SEED, FIRST_SPARE, FIRST_SPARE_SEED,
     FIRST_STAND_IN_SEED, FIRST_SWAP_SEED, FaultEvent, Faults, Growth, NOTICE_TIME, Operator,
-    SEEDS_WITH_COPIES, SEEDS_WITH_GROWTH, SEEDS_WITH_LOST_TIME, SEEDS_WITH_STARVATION,
-    SEEDS_WITH_TRUST, SEEDS_WITH_UPGRADE, SEEDS_WITH_ZONES, Trust, Upgrade,
+    SEEDS_WITH_COPIES, SEEDS_WITH_GROWTH, SEEDS_WITH_LOST_TIME, SEEDS_WITH_SHORT_READS,
+    SEEDS_WITH_STARVATION, SEEDS_WITH_TRUST, SEEDS_WITH_UPGRADE, SEEDS_WITH_ZONES, Trust, Upgrade,
 };
 use crate::machines::{Connection, Machine, MachineEvent, Network, VOTER_MACHINES};
 use crate::players::{Player, PlayerEvent};
@@ -150,6 +150,8 @@ impl Simulation {
         } else {
             0
         };
+        simulation.scenario.has_short_reads =
+            (SEEDS_WITH_SHORT_READS..SEEDS_WITH_LOST_TIME).contains(&within_kind);
         if (SEEDS_WITH_LOST_TIME..SEEDS_WITH_STARVATION).contains(&within_kind) {
             simulation.add_lost_time();
         }

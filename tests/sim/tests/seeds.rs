@@ -7,8 +7,8 @@ use worldkeep_sim::{
     FIRST_CRAMPED_SEED, FIRST_ONE_DEVICE_SEED, FIRST_ONE_VOTER_SEED, FIRST_READ_ERROR_SEED,
     FIRST_SPARE_SEED, FIRST_STAND_IN_SEED, FIRST_STEEP_SURGE_SEED, FIRST_SURGE_SEED,
     FIRST_SWAP_SEED, SEEDS_WITH_COPIES, SEEDS_WITH_GROWTH, SEEDS_WITH_LOST_TIME,
-    SEEDS_WITH_STARVATION, SEEDS_WITH_TRUST, SEEDS_WITH_UPGRADE, SEEDS_WITH_ZONES, Tally,
-    Violation, run_seed, run_seeds,
+    SEEDS_WITH_SHORT_READS, SEEDS_WITH_STARVATION, SEEDS_WITH_TRUST, SEEDS_WITH_UPGRADE,
+    SEEDS_WITH_ZONES, Tally, Violation, run_seed, run_seeds,
 };
 
 /// If one of these stops happening, the seeds pass for the wrong reason.
@@ -109,6 +109,18 @@ fn the_fixed_seeds_with_copies_keep_every_promise() {
         let first = kind + SEEDS_WITH_COPIES;
         assert_kept(first..first + 60, must_happen);
     }
+}
+
+#[test]
+fn the_fixed_seeds_that_put_all_disks_back_beside_copies_keep_every_promise() {
+    let first = SEEDS_WITH_COPIES + 60;
+    assert_kept(first..first + 100, ["copies emptied after a rollback"]);
+}
+
+#[test]
+fn the_fixed_seeds_with_short_reads_keep_every_promise() {
+    let first = SEEDS_WITH_SHORT_READS;
+    assert_kept(first..first + 100, ["short reads of the log"]);
 }
 
 #[test]

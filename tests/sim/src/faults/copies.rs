@@ -57,8 +57,18 @@ impl Simulation {
             });
         }
         self.scenario.node.cluster.copies = self.copies.machines.clone().map(member).collect();
-        // A copy would hold the erased history, and nobody here empties it.
-        self.scenario.faults.retain(|it| *it != Fault::Rollback);
+    }
+
+    /// Does as the guide says once the voters' disks have been put back.
+    pub(super) fn empty_copies(&mut self) {
+        for number in self.copies.machines.clone() {
+            let down_for = self.agenda.span(self.scenario.fault_length_max);
+            self.faults.end = self.faults.end.max(self.agenda.now + down_for);
+            self.stop(number, Death::Killed, down_for);
+            self.agenda.tally.add("copies emptied after a rollback");
+            let machine = &mut self.machines[number];
+            (machine.disk, machine.old_disks) = Default::default();
+        }
     }
 
     pub(super) fn is_copy(&self, machine: usize) -> bool {

@@ -93,10 +93,12 @@ impl Simulation {
             self.machines[voter].disk = disk;
             self.machines[voter].old_disks.clear();
         }
+        self.empty_copies();
         // A real connection ends with its process, so no voter hears from the erased history.
         self.network.forget_past();
+        let is_stopped = |it: &usize| voters.contains(it) || self.copies.machines.contains(it);
         self.agenda.cancel(|event| {
-            matches!(event, Event::Machine(to, MachineEvent::Message { .. }) if voters.contains(to))
+            matches!(event, Event::Machine(to, MachineEvent::Message { .. }) if is_stopped(to))
         });
         for process in self
             .machines

@@ -143,6 +143,10 @@ impl Simulation {
             Mail::Attempt(attempt) => self.attempt(machine, *attempt)?,
             Mail::Reply { token, result } => self.replied(token, result),
             Mail::ModuleLog(_) | Mail::Trace(_) => {}
+            Mail::Disk(mut job) => {
+                self.shorten_read(&mut job);
+                self.post_to(machine, Mail::Disk(job));
+            }
             mail => self.post_to(machine, mail),
         }
         Ok(())

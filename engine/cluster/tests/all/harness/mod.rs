@@ -133,6 +133,8 @@ enum Happening {
 impl Cluster {
     /// Three voters with empty disks.
     pub fn unfounded(seed: u64, tuning: Tuning) -> Self {
+        let shift: u64 = std::env::var("CLUSTER_SEED_SHIFT").map_or(0, |it| it.parse().unwrap());
+        let seed = seed.wrapping_add(shift);
         let mut cluster = Self {
             now: Moment::default(),
             rng: fastrand::Rng::with_seed(seed),
