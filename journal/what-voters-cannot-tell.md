@@ -68,3 +68,17 @@ Another model went through the waits that were left, and two disputed limits. Th
 | `finish-upgrade` and a node that goes back at that moment | No check can tell that from going back a moment later, which stops the node by design and harms nothing. The guide now says so. |
 | `purge` after two promotions, with the files from before both | A restarted node cannot know that the lost machines had seats in between, since its roster names earlier worlds and not their voters. Its file lists them as copies, and they would become copies if they were emptied. So `purge` is right to ask for them, and now says that the files are outdated. |
 | `promote` chooses a full disk among level copies | It had already been mended, and prefers one with room. |
+
+## Two waits, tried
+
+A fourth model built the mends that had only been argued against, and ran `a_pair_loses_nothing_to_an_old_disk_after_one_of_them_has_missed_the_thirds_return` on each. That test puts one disk back, which the promises allow.
+
+| Attempt | The waits | That test |
+| --- | --- | --- |
+| One of the pair lets the third in alone, once its partner is silent | Both ended: the one after a loss, and the one beside a full disk. | The pair served without a commit. |
+| A voter whose disk is full agrees to the return before that is synced | The wait beside a full disk ended. | The pair served without a commit. |
+
+So the first wait cannot be mended. The second needs a write where no byte is free. A file's name could carry it, but a third that has restarted also needs its claim synced, so that would mend only a return after a cut link.
+The rest needs room in each segment that only metadata may use, and metadata that overtakes waiting entries. That changes what a sync means, and was not built.
+
+A standby whose own disk is full was not tried again. It needs all its files, so it can only [keep a reserve](disk-reserve.md) or [give up a copy](bugs/standby-without-a-checkpoint-looks-healthy.md), and both have failed.

@@ -109,6 +109,35 @@ fn a_voter_that_is_out_commits_nothing_with_one_of_the_pair_alone() {
     cluster.round_trip(third);
 }
 
+/// One of the pair has not recorded the third's return, since it is lost or its disk is full. It goes on with
+/// the other's old disk, which would lose whatever that one had committed with the third.
+#[test]
+fn a_pair_loses_nothing_to_an_old_disk_after_one_of_them_has_missed_the_thirds_return() {
+    for is_full in [false, true] {
+        let (mut cluster, [primary, standby, third]) = pair_and_third(1);
+        let old = cluster.machine(standby).disk.copy();
+        if is_full {
+            cluster.machine(primary).disk.set_capacity(Some(0));
+            for _ in 0..400 {
+                cluster.submit(standby, 250_000);
+                cluster.run(ms(20));
+            }
+        } else {
+            cluster.cut_power(primary);
+        }
+        cluster.network.cuts.clear();
+        cluster.run(ms(10_000));
+        cluster.submit(standby, 10);
+        cluster.run(ms(10_000));
+        cluster.isolate(third);
+        cluster.cut_power(primary);
+        cluster.machine(primary).disk.set_capacity(None);
+        restart_from(&mut cluster, standby, old);
+        cluster.start(primary);
+        cluster.round_trip(primary);
+    }
+}
+
 /// The commits that follow the return are on the primary and the third alone.
 #[test]
 fn a_disk_from_the_time_when_a_voter_was_out_does_not_do_without_it_later() {

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use worldkeep_cluster::Tuning;
+use worldkeep_cluster::{Event, Tuning};
 
-use crate::absence::pair_and_third;
+use crate::absence::{pair_and_third, send_away};
 use crate::catching_up::{CHUNK_BYTES, purge};
 use crate::harness::{Cluster, FIRST_EDGE, Name, ms};
 use crate::links::{give_clients, import};
@@ -141,6 +141,30 @@ fn a_returning_voter_is_let_back_in_though_the_primarys_disk_is_full() {
     cluster.run(ms(5_000));
     cluster.round_trip(standby);
     assert!(goes_on, "two voters with room wait");
+}
+
+/// The primary raises a limit that a dead voter has lowered only as far as it has heard from that voter.
+#[test]
+#[should_panic(expected = "the limit stays lowered")]
+fn a_restarted_primary_knows_the_usual_memory_limit_of_a_voter_that_is_gone() {
+    const LIMIT: u64 = 1 << 30;
+    let mut cluster = Cluster::new(1, Tuning::default(), 0);
+    let [primary, standby, gone] = cluster.roles();
+    let is_known = |cluster: &Cluster| {
+        let statuses = [primary, standby].map(|it| cluster.status(it).voters);
+        (statuses.iter().flatten()).any(|it| it.world_bytes_max_when_back == Some(LIMIT))
+    };
+    cluster.inject(gone, Event::WorldBytesMax(LIMIT));
+    cluster.run(ms(2_000));
+    send_away(&mut cluster, gone);
+    assert!(is_known(&cluster));
+    for voter in [primary, standby] {
+        cluster.kill(voter);
+        cluster.start(voter);
+        cluster.round_trip(voter);
+    }
+    cluster.run(ms(10_000));
+    assert!(is_known(&cluster), "the limit stays lowered");
 }
 
 /// The most that a voter's disk holds, as a share of the three checkpoints and eight intervals of log
