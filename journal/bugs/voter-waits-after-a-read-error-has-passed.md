@@ -16,7 +16,7 @@
 **Cost.** A read each second while a voter waits. A process that stays unable to read is not restarted. On Windows it still takes a person.
 
 **What is left.** Seeds 162, 243 and 380 of `random_promotions_lose_nothing_to_starts_with_missing_or_unreadable_files` end with a promoted voter that asks for consent. Its start went by the mark, and so recorded a loss of unknown extent, though it had read the log's end.
-No note is kept then, so no later start takes that back. Keeping a known loss that lies past the promotion should mend it, and was not tried.
+No note is kept then, so no later start takes that back. Keeping a known loss that lies past the promotion [has since mended it](promoted-voter-forgets-how-much-it-could-not-read.md).
 Of the seeds up to 700, 574 and 600 also end in a wait for consent, and were not traced to the end. No seed changed or lost a record.
 
 **Tests.** `voters_go_on_by_themselves_once_a_read_error_has_passed`, and the three after it in `engine/cluster/tests/all/read_errors.rs`. The last loses a commit without the partner's rule.

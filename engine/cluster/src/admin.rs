@@ -84,6 +84,11 @@ pub enum CommandError {
         .0.0
     )]
     UnreadEntries(VoterId),
+    #[error(
+        "the disk of copy {} is full; nothing was changed. Free some space there, or stop it and promote another copy",
+        .0.0
+    )]
+    CopyIsFull(VoterId),
     #[error("another copy was promoted too, and this node waits for an operator; see its status")]
     HasSibling,
     #[error("this copy's log has changed, or is not yet applied; nothing was changed")]

@@ -88,6 +88,10 @@ impl Voter {
             return Err(CommandError::Busy);
         }
         self.check_other_copies(cx, voters)?;
+        // The promotion would take effect whenever there is room, perhaps after another copy's.
+        if self.store.disk_low && !self.store.is_all_synced() {
+            return Err(CommandError::CopyIsFull(self.store.id()));
+        }
         if self.store.log.end() != end || self.gate.applied() != end.index {
             return Err(CommandError::OtherEnd);
         }

@@ -94,6 +94,24 @@ fn the_new_world_has_all_of_the_furthest_copy_and_restarts_with_old_or_new_files
 }
 
 #[test]
+fn a_copy_that_cannot_record_its_promotion_refuses_it_and_stays_a_copy() {
+    let mut cluster = with_copies(1, tiny(), &[1, 2, 3]);
+    cluster.run_loaded(ms(300));
+    cluster.machine(5).disk.set_capacity(Some(0));
+    cluster.run_loaded(ms(3_000));
+    lose_region(&mut cluster);
+    cluster.run(ms(5_000));
+    let (world, order) = (cluster.status(5).world, order(&cluster, NEW, &[5]));
+    let refusal = cluster.command(5, order).unwrap_err();
+    assert_eq!(refusal, CommandError::CopyIsFull(VoterId(5)));
+    cluster.machine(5).disk.set_capacity(None);
+    cluster.run(ms(5_000));
+    assert_eq!(cluster.status(5).world, world);
+    promote(&mut cluster, NEW, &[5]);
+    cluster.round_trip(5);
+}
+
+#[test]
 fn a_promotion_is_refused_while_a_voter_is_heard_or_for_another_end() {
     let mut cluster = with_copies(2, tiny(), &[1, 2, 3]);
     let early = order(&cluster, NEW, &COPIES);
@@ -528,9 +546,8 @@ fn a_promoted_voter_needs_no_consent_after_a_start_that_could_not_read_its_log()
     cluster.round_trip(5);
 }
 
-/// A known issue. That start can read the log's end, but none of the metadata that names the new world.
+/// That start can read the log's end, but none of the metadata that names the new world.
 #[test]
-#[should_panic(expected = "it asks for consent")]
 fn a_promoted_voter_needs_no_consent_after_a_start_that_could_read_only_the_end_of_its_log() {
     for calls in (50..500).step_by(50) {
         let mut cluster = promoted_alone(21);
@@ -542,12 +559,57 @@ fn a_promoted_voter_needs_no_consent_after_a_start_that_could_read_only_the_end_
         cluster.start(5);
         cluster.run(ms(10_000));
         let words = cluster.status(5).waiting_for.unwrap_or_default();
-        if words.contains("accept-loss") {
-            cluster.command(5, Command::AcceptLoss).unwrap();
-            cluster.settle();
-            panic!("it asks for consent");
-        }
+        assert!(!words.contains("accept-loss"), "it asks for consent");
+        cluster.settle();
+        cluster.round_trip(5);
     }
+}
+
+#[test]
+fn a_promoted_voter_asks_for_consent_for_as_long_as_it_can_read_only_the_end_of_its_log() {
+    for calls in (50..500).step_by(100) {
+        let mut cluster = promoted_alone(21);
+        (0..calls).for_each(|_| _ = cluster.round_trip(5));
+        kill_before_its_first_checkpoint(&mut cluster, 5);
+        [6, 7].into_iter().for_each(|copy| cluster.cut_power(copy));
+        let disk = cluster.machine(5).disk.clone();
+        disk.make_unreadable("log-000000000001", 0);
+        for _ in 0..3 {
+            cluster.start(5);
+            assert_waits_for_operator(&mut cluster, &[5]);
+            cluster.kill(5);
+        }
+        disk.heal_reads();
+        cluster.start(5);
+        cluster.round_trip(5);
+    }
+}
+
+/// A known issue. The first cannot say then whether the world has begun, so the others' disks may be old ones.
+#[test]
+#[should_panic(expected = "they ask for consent")]
+fn voters_that_join_while_the_promoted_one_cannot_read_its_log_need_no_consent() {
+    let mut cluster = with_copies(21, Default::default(), &[1, 2, 3]);
+    cluster.run(ms(100));
+    lose_region(&mut cluster);
+    cluster.run(ms(2_100));
+    cluster.network.delay = ms(50);
+    promote(&mut cluster, NEW, &COPIES);
+    COPIES.into_iter().for_each(|name| cluster.kill(name));
+    cluster.network.delay = ms(1);
+    cluster.run(ms(500));
+    remove_later_checkpoints(&mut cluster, 5);
+    start_without_log(&mut cluster, 5);
+    let disk = cluster.machine(5).disk.clone();
+    disk.make_unreadable("log-000000000001", 0);
+    [6, 7].into_iter().for_each(|copy| cluster.start(copy));
+    cluster.run(ms(4_000));
+    cluster.kill(5);
+    disk.heal_reads();
+    cluster.start(5);
+    cluster.run(ms(10_000));
+    let words = cluster.status(6).waiting_for.unwrap_or_default();
+    assert!(!words.contains("accept-loss"), "they ask for consent");
 }
 
 /// Its log is whole again, but is from before the promotion.

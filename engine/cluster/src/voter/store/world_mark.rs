@@ -76,8 +76,9 @@ impl VoterStore {
             Some(Kinship::Same | Kinship::Earlier) => {}
             Some(_) if is_whole => {}
             Some(Kinship::Later(own)) if self.log.end() <= own.end.0 => {
-                // A new record of the same loss would keep a later start from finding the log's end.
-                if self.lost_through != Position::UNKNOWN {
+                // A loss that lies past the promotion is that world's, so a later start can make it good.
+                // And a new record of an unknown one would keep that start from finding the log's end.
+                if self.lost_through <= own.end.0 {
                     self.set_lost_through(cx, Position::UNKNOWN);
                 }
                 self.marked_world = Some(world);
