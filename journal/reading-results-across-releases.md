@@ -44,3 +44,23 @@ It then failed at 12 of 24 seeds.
 ## Cost
 
 A call whose types are the world's does no more work than before. The reader compares types once for each saved or looked-up result. Nothing was timed.
+
+## What the general test excuses
+
+Two mends had widened its excuses. Any error passed between the first and the last release of a game that might rename a field twice, and any `Undecodable` passed once the call was gone.
+The first now needs a field whose names really cannot be tied. The second holds only for a look-up, a call that floated, or a result that the bindings have more of. Arguments must also equal those of some one way through the releases.
+
+Eight more seeds drop fields, the last publish may overtake the call, and a client may start two releases ahead. That showed [one wrong value](bugs/second-publish-overtakes-a-saved-call.md), which was known. The other failures needed these reasons, none of which the earlier seeds can meet in the earlier orders.
+
+| Excused | Why |
+| --- | --- |
+| A call is unknown, since the overtaking publish has dropped it or its version | The world cannot run it. |
+| A saved call is unknown, if no version fitted when it was made and the world lacks its new name | A save has no `was`, and finds a renamed call only by its version. It was refused when it was made, too. |
+| A call fails, since it gives a field that the overtaking publish has dropped | It would otherwise lose that value. |
+| `CallChanged` for a client whose own version the world has forgotten, or for a call from a save of 0.4.0 that two publishes have passed | The world cannot tell that nothing was lost. |
+| A result has an earlier release's default for a field that the module has dropped | The module returned no value for it. All that it did return must still be exact. |
+
+`sign_ins.rs` plays 984 orders of a call, a late Hello, a denial and a switch of players. It found no bug, and has not been run against the SDKs from before those mends.
+Its first run showed a difference that is intended: a stop cancels the pending calls of TypeScript and C#, whose promises it rejects, while Rust keeps them.
+
+C and Bevy run neither test. They wrap the Rust client with its own sockets, so they have no link that a test could work by hand.

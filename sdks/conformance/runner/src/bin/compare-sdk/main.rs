@@ -8,6 +8,7 @@ mod orders;
 mod pair;
 mod random_releases;
 mod shop;
+mod sign_ins;
 mod trace;
 mod travels;
 
@@ -32,6 +33,8 @@ fn main() -> Result<()> {
     let played = orders::play_all(&mut pairs, steps)?;
     println!("ok    the results are the logic's in {played} orders of up to {steps} steps");
     let [mut pair, _] = pairs;
+    let played = sign_ins::play_all(&mut pair)?;
+    println!("ok    only its own denial stops the client in {played} orders with a late Hello");
     for seed in traces.clone() {
         pair.steps.clear();
         if let Err(error) = trace::play(&mut pair, seed) {
