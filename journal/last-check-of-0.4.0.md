@@ -176,3 +176,14 @@ So the rig's starved link is the likely cause, but that is not proved.
 - It left out nodes that are short of memory, an archive in S3, an archive's gaps, a promotion of one copy, and zones.
 - Only the outside check lost a region under load. The SDK rig promoted a world at rest, and did not play logic in TypeScript.
 - The new chapters' checks of searches and of the promoted history have not been shown to fail on a spoiled record, as the older checks have.
+
+## `shares` and `mayhem`, looked at again for 0.5.0
+
+[A later mend](bugs/missing-log-erases-a-promoted-world.md) lets an empty voter wait for room, which settles the failure of `mayhem`. The failure of `shares` at its long calls did not repeat, and stays untraced.
+These runs had the release program of 5af1efd8 and logic in Rust, at load averages of about 60 to 150 on 32 cores.
+
+| Chapter | Seed | Result |
+| --- | --- | --- |
+| `mayhem` | 9023 | Passed. |
+| `shares` | 9022 | Passed. |
+| `shares` | 1 | Every step passed, but a limit of 420 s that I had set ended the run while its record was being judged. |

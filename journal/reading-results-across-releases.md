@@ -60,6 +60,10 @@ Eight more seeds drop fields, the last publish may overtake the call, and a clie
 | `CallChanged` for a client whose own version the world has forgotten, or for a call from a save of 0.4.0 that two publishes have passed | The world cannot tell that nothing was lost. |
 | A result has an earlier release's default for a field that the module has dropped | The module returned no value for it. All that it did return must still be exact. |
 
+Of 16 further seeds that drop fields, 71 failed because the test guessed from the result's type whether the call had floated. It now reads the request.
+Seed 42 still fails: two publishes overtake one request, and it is refused as `CallChanged` though it had lost nothing. My first guess, a changed default in the client's own release, was wrong.
+The likely cause is that the world converts between two former versions without the current one's `NAME?` marks, and so takes a dropped field for one that was renamed twice. That was not confirmed.
+
 `sign_ins.rs` plays 984 orders of a call, a late Hello, a denial and a switch of players. It found no bug, and has not been run against the SDKs from before those mends.
 Its first run showed a difference that is intended: a stop cancels the pending calls of TypeScript and C#, whose promises it rejects, while Rust keeps them.
 

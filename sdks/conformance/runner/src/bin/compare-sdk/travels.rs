@@ -116,6 +116,7 @@ fn play(
         },
         made: None,
         first_sent: None,
+        has_floated: false,
         reports: Vec::new(),
     };
     play.start()?;
@@ -148,6 +149,8 @@ struct Play<'a> {
     made: Option<Releases>,
     /// For the first request that reached the world: the release that the client knew of, and the world's.
     first_sent: Option<(usize, usize)>,
+    /// Whether that request floated, which any of the call's three types can cause.
+    has_floated: bool,
     /// Each outcome that was reported or found, with the releases at that time.
     reports: Vec<(Value, Releases)>,
 }
@@ -255,8 +258,9 @@ impl Play<'_> {
             (self.link.connection.iter()).for_each(|connection| connection.send(&bytes));
             let mut reader = Reader::new(&bytes);
             while let Ok(message) = ClientMessage::decode(&mut reader) {
-                if matches!(message, ClientMessage::Request(_)) {
-                    self.first_sent.get_or_insert((known, self.now.module));
+                if let (ClientMessage::Request(request), None) = (message, self.first_sent) {
+                    self.first_sent = Some((known, self.now.module));
+                    self.has_floated = request.floats;
                 }
             }
         }
@@ -409,7 +413,7 @@ impl Play<'_> {
                 read(bindings).is_err()
                     // Only a save still has the types of a version that is gone.
                     || game.has_forgotten(written_in, then.module)
-                        && (report["event"] == "found" || !is_pinned || self.lacks_a_part(ran_in, written_in, bindings))
+                        && (report["event"] == "found" || self.has_floated || self.lacks_a_part(ran_in, written_in, bindings))
                     || game.result_cannot_meet(bindings, written_in)
                     || (is_converted || is_in_doubt)
                         && self.lacks_a_part(ran_in, written_in, bindings)
