@@ -37,6 +37,8 @@ Those faults are back, and a saved call is excused only in a run whose clocks ha
   Doing that for any leap expired a call 0.9 s early in 2500000033, with no clock at fault, because the era's record came late to a node that had just started.
 - In 500000002, the only two running voters' clocks were a year apart, so the world lost its outage without ever being ahead. A node that starts while the clocks differ by over a second now distrusts earlier readings too.
 
+Of 1,800 further seeds, none had a late call. Five had an early one, each after the sole voter's clock had gone wrong. That is the known refusal after a step forward, so the check now counts it as a step.
+
 ## Early refusals that are left
 
 A model that recorded clients found calls refused for 25 s and more, after the clocks had been set back and put right. The node takes off what the world lost since a client's reading, and credits no step forward.

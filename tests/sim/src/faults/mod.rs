@@ -330,6 +330,9 @@ impl Simulation {
             Fault::Ambush => self.lay_ambush(),
             Fault::WrongClock => {
                 let machine = *self.faults.wrong_clock.get_or_insert(machine);
+                // A sole voter's clock is all the voters' clocks.
+                self.oracle.expiries.have_clocks_stepped |=
+                    self.faults.has_upset_time && self.machines[machine].voter.is_some();
                 let seconds = self.agenda.pick(&[0, 2, 600, 365 * 86_400]);
                 self.machines[machine].wall_skew_micros =
                     self.agenda.pick(&[-1_000_000, 1_000_000]) * seconds;
