@@ -14,9 +14,12 @@ A node that sees the voters' clocks go forward before the primary does has the s
 | Count a long step of the steady clock for 1 s, as the writer does | Only reasoned about. An ordinary pause of a node would expire calls early. |
 | Take a leap off each expiry until the log shows it | Chosen. A step of the steady clock is a leap only if the machine's wall clock has not moved with it. |
 
-**Cost.** For 3 s after a leap or a node's start, calls expire early by the least age at which records reach that node. In a world that has logged nothing since a leap, the first call can be refused early by the whole leap.
+**Cost.** For 3 s after a leap, calls expire early by the least age at which records reach that node, and for as long as that age is over a second. In a world that has logged nothing since a leap, the first call can be refused early by the whole leap.
 
-**Left.** A jump of the steady clock by under 250 ms goes unnoticed, and so does one that the machine's wall clock shares.
+**A mistake.** A node's first reading of the clocks counted as a leap too. A model that tested the mend restarted an edge beside syncs of 1.1 s, and all 20 calls with 1 s to live were refused.
+It no longer counts, which `records_that_reach_a_new_node_late_expire_no_call` tests.
+
+**Left.** A jump of the steady clock by under 250 ms goes unnoticed, and so does one that the machine's wall clock shares. So does a step forward in the half second before a node's first reading.
 
 ## A missed step
 

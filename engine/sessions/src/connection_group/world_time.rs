@@ -414,7 +414,8 @@ impl ConnectionGroup {
     pub fn set_agreed_time(&mut self, time: Clock, spread: Duration) {
         let world_time = &mut self.world_time;
         world_time.note_highest(time.now);
-        let furthest = world_time.furthest(time.now);
+        // The first reading is no leap, or a new node would take its records' age off each expiry.
+        let furthest = world_time.agreed.map(|_| world_time.furthest(time.now));
         // The log of a quiet world does not show how far its time had come.
         if let Some(before) = world_time.agreed.map(|it| it.at(time.now))
             && before.wall.since(time.wall + spread) > SET_BACK_MIN
@@ -423,7 +424,9 @@ impl ConnectionGroup {
         }
         (world_time.agreed, world_time.spread) = (Some(time), spread);
         world_time.measure_lead(time.now);
-        let after = world_time.furthest(time.now);
-        world_time.leaps.note_change(time.now, furthest, after);
+        if let Some(before) = furthest {
+            let after = world_time.furthest(time.now);
+            world_time.leaps.note_change(time.now, before, after);
+        }
     }
 }

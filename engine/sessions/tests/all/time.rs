@@ -424,6 +424,23 @@ fn a_call_expires_on_time_though_its_nodes_time_has_leapt_ahead_of_the_writers()
 }
 
 #[test]
+fn records_that_reach_a_new_node_late_expire_no_call() {
+    let mut world = SlowWorld::new(Duration::ZERO);
+    world.names_reading = true;
+    let rig = &mut world.rig;
+    rig.restart_node();
+    rig.unapplied = Some(Vec::new());
+    rig.run_ms(500);
+    rig.group.set_agreed_time(rig.clock, Duration::ZERO);
+    [world.ticker, world.player] = [1, 2].map(|player| rig.join(hello(player, &[])));
+    rig.run_ms(400);
+    rig.committed.apply(&rig.unapplied.take().unwrap()).unwrap();
+    rig.run_ms(5);
+    world.ping_at_once();
+    assert!(world.runs_after(260 * MS, world.step(300)));
+}
+
+#[test]
 fn a_leap_that_the_writer_has_followed_expires_no_call() {
     let mut world = SlowWorld::new(Duration::ZERO);
     world.names_reading = true;
