@@ -23,4 +23,4 @@ A model that wrote none of the product listed the promises of 0.4.0, and found 1
 | 17 | A text cannot become bytes, but two pages describe that. | The text | They say that earlier releases allowed it. |
 | 18 | Key files are private, except on Windows. | The text | The promise has the exception. |
 
-Rows 3, 5, 8, 10, 14 and 18 narrow a promise's wording to what another page already said. None of them is a mend.
+Rows 3, 5, 8, 9, 10, 14 and 18 narrow a promise's wording to what another page already said. None of them is a mend. Rows 9 and 18 could be mended in the product, so they are known issues.

@@ -49,7 +49,7 @@ A model that read the known issues disputed some of these verdicts, and another 
 | --- | --- |
 | Consent after a read error that has passed | The node could tell. [Mended](bugs/read-error-that-has-passed-needs-consent.md). |
 | A newcomer fails while a world grows | The others could tell. [Mended](bugs/growing-world-waits-for-a-newcomer.md). |
-| The third is lost just as a voter returns | It stays, by the second argument above. Both of the pair must record that they need the third before it may commit, and one can be lost before it has. A quicker return would only shorten that moment. The status [now promises nothing](bugs/status-promises-survival-in-vain.md) until it is over, which `a_voter_that_returns_counts_only_once_it_could_stand_in_for_either_other` holds. The simulator's seed 35004575 was this case. |
+| The third is lost just as a voter returns | It stays, by the second argument above. Both of the pair must record that they need the third before it may commit, and one can be lost before it has. A quicker return would only shorten that moment. The status [now promises nothing](bugs/status-promises-survival-in-vain.md) until it is over, which `a_voter_that_returns_counts_only_once_it_could_stand_in_for_either_other` holds. The simulator's seed 35004575 ended in this state, though it was not traced. |
 | One of the pair has a full disk when the third returns | The same record cannot be written. Room that is kept for it would mend that, and was not tried. |
 
 ## A third look

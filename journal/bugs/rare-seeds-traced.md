@@ -81,9 +81,9 @@ With all clocks 10 minutes ahead in the erased history, it threw out the newer o
 | f2bc2890 | 74,000, without the ranges of swaps, stand-ins and the plain ones of one voter and the spare | 34023674, through the checker's mistake; 2034000104 and 2034000977 |
 | 3702dcb7, which has the release's engine | 100,000, from all ranges | 3035002850, and 35004575 |
 
-Seed 35004575 misses the limit on progress, on 75d2ea14 too. All three voters end as candidates in one term with the same durable log. Two wait for an answer from the third, and it waits for a primary. **It has not been traced.**
+Seed 35004575 misses the limit on progress, on 75d2ea14 too. All three voters end as candidates in one term with the same durable log. Two wait for an answer from the third, and it waits for a primary. It was not traced. That state is the one of [a voter's return](../what-voters-cannot-tell.md), which has a direct test.
 
-The two seeds with cramped memory fail on f2bc2890 only, since 98e5ff62 shifts their timing. So neither is mended, neither has a test, and **neither has been traced.**
+The two seeds with cramped memory fail on f2bc2890 only, since 98e5ff62 shifts their timing. So neither was mended or traced at first.
 In 2034000104, a sound query was refused in a squall, as taking longer than the node keeps its history. In 2034000977, a call ran while a timer was 1.5 s overdue, with no outage, amid wrong clocks and publishes.
 
 Seed 2034000977 was traced later at f2bc2890, with the writer's account printed at each look. In the 1.515 s from the timer's due time to the call, the writer counted 0.975 s of waiting and 0.540 s of work,
