@@ -55,6 +55,23 @@ That found [four more wrong results](bugs/old-mode-and-rare-keys-give-other-resu
 
 Six had failed for immutable buffers. Constants use those inside the engine and Node has none, so we removed their methods, between the two rows. Their other tests now throw, as in Node.
 
+The engine changed again after those runs, so we ran test262 (3bdf15a6e2) again on the engine of the release, now with `annexB`. Each test was a CommonJS file of a library, in each mode that it allows, in a call of its own.
+Node 26 then ran those that had failed. A first run found [one more wrong result](bugs/a-function-in-a-block-overwrites-a-parameter.md), in 33 tests. These are the counts after its mend.
+
+| Of 62,377 runs of 32,668 tests | Runs |
+| --- | --- |
+| Passed | 61,585 |
+| Fail in Node too, in the same wrapper | 471 |
+| Compare a function's source, which the guide lists | 102 |
+| Are refused by the build | 91 |
+| Fail the call for leaving work to a promise | 64 |
+| Ran out of their second on a busy machine, so that their results are unknown | 42 |
+| Throw or fail for `Intl`, or for a shared buffer that can grow | 20 |
+| Look for a setter of `RegExp.input`, whose getter throws | 2 |
+
+Of the 471, six fail another assertion than in Node, or with another value: three for that setter, one for the traps under `with`, and two for the name of the global object in Node's sandbox. The others fail alike, or loudly.
+So no wrong result is left that the guide does not list. We left out 16,401 tests: asynchronous ones, modules, `import()`, expected errors of a whole script, `Temporal`, `Atomics`, other realms and `document.all`.
+
 Twenty-four uses of npm libraries gave Node's results, among them lodash, zod, immer, moment, rxjs, mobx, three and lru-cache.
 
 The speed was not settled. Five small loops ran in turn on both engines, but the machine was so busy that one engine's own times differed by up to 80%. Neither was ahead throughout.

@@ -50,9 +50,31 @@ static inline int worldkeep_guard_value(JSContext *ctx, JSValueConst value)
     return worldkeep_refuse_change(ctx, JS_ATOM_NULL);
 }
 
-static inline bool worldkeep_are_bytes_constant(JSObject *buffer)
+static bool overlaps_constant_view(JSTypedArray *view)
 {
-    return unlikely(buffer->is_constant) && !is_change_by_borrower(top_level.ctx, buffer);
+    struct list_head *link;
+    list_for_each(link, &view->buffer->u.array_buffer->array_list) {
+        JSTypedArray *other = list_entry(link, JSTypedArray, link);
+        /* The views that the top level has left come first. */
+        if (!other->obj->is_of_top_level)
+            break;
+        if (other->obj->is_constant && other->offset < view->offset + view->length && view->offset < other->offset + other->length)
+            return true;
+    }
+    return false;
+}
+
+/* `view` is NULL for a change to the whole buffer. */
+static inline bool worldkeep_are_bytes_constant(JSObject *buffer, JSObject *view)
+{
+    JSContext *ctx = top_level.ctx;
+    if (likely(!buffer->is_constant))
+        return false;
+    if (!view || !buffer->u.array_buffer->is_pool)
+        return !is_change_by_borrower(ctx, buffer);
+    if (view->is_constant)
+        return !is_change_by_borrower(ctx, view);
+    return is_game_running(ctx) && overlaps_constant_view(view->u.typed_array);
 }
 
 static inline bool is_refusal_thrown(JSContext *ctx)
@@ -99,6 +121,12 @@ static bool may_library_complete(JSObject *p)
     return is_prototype_of_game_class(p) || (base && is_library_function(JS_MKPTR(JS_TAG_OBJECT, base)));
 }
 
+/* XRegExp adds a property to each pattern that it is given, and msgpackr to each typed array. */
+static bool may_hold_caches(JSObject *p)
+{
+    return p->class_id == JS_CLASS_REGEXP || is_typed_array(p->class_id);
+}
+
 static int guard_built_in(JSContext *ctx, JSObject *p, JSAtom name)
 {
     /* Libraries add to built-in objects, and old ones keep their locals in the global one. */
@@ -125,10 +153,10 @@ static int worldkeep_guard(JSContext *ctx, JSObject *constant, JSAtom name)
     /* A proxy's target has a mark of its own, but private fields are the proxy's. */
     if (constant->class_id == JS_CLASS_PROXY && JS_AtomGetKind(ctx, name) != JS_ATOM_KIND_PRIVATE)
         return 0;
-    /* To match with a pattern sets its `lastIndex`, and libraries such as XRegExp keep caches on it. */
-    if (constant->class_id == JS_CLASS_REGEXP && (name == JS_ATOM_lastIndex || !is_game_running(ctx)))
+    /* To match with a pattern sets its `lastIndex`. */
+    if (constant->class_id == JS_CLASS_REGEXP && name == JS_ATOM_lastIndex)
         return 0;
-    if (may_library_complete(constant) && !is_game_running(ctx))
+    if ((may_hold_caches(constant) || may_library_complete(constant)) && !is_game_running(ctx))
         return 0;
     return replaces_method(ctx, constant, name) ? 0 : worldkeep_refuse_change(ctx, name);
 }
@@ -207,8 +235,11 @@ static void reach(JSRuntime *rt, JSGCObjectHeader *header)
         JS_MarkValue(rt, *variable->pvalue, reach);
     } else if (JS_GC_TYPE(header) == JS_GC_OBJ_TYPE_JS_OBJECT) {
         JSObject *p = (JSObject *)header;
-        /* A closure may hold a library itself. */
-        if (!p->is_constant && !p->is_scratch && belongs_to_game(p) && !(guard.is_behind_closure && is_part_of_library(p)))
+        if (p->is_constant || p->is_scratch || !belongs_to_game(p))
+            return;
+        /* A variable may be only a short name for a library's part. What a library has made on request is the game's. */
+        bool may_be_part = guard.is_behind_closure || p->is_made_as_library_loads;
+        if (!may_be_part || !is_part_of_library(p))
             mark(p);
     }
 }
@@ -384,5 +415,6 @@ void worldkeep_end_top_level(JSContext *ctx, JSValue variables)
             reach(rt, &p->header);
     }
     walk(rt);
+    find_pools(rt);
     dbuf_free(&guard.pending);
 }

@@ -11,12 +11,13 @@ static inline int worldkeep_guard_entry(JSContext *ctx, JSValueConst collection,
 static int worldkeep_guard_definition(JSContext *ctx, struct JSObject *constant, JSAtom name, int flags);
 static inline int worldkeep_guard_iterator(JSContext *ctx, JSValueConst iterator);
 static inline int worldkeep_guard_value(JSContext *ctx, JSValueConst value);
-static inline bool worldkeep_are_bytes_constant(struct JSObject *buffer);
+static inline bool worldkeep_are_bytes_constant(struct JSObject *buffer, struct JSObject *view);
 static inline void worldkeep_note_unwinding(JSContext *ctx, JSValueConst function);
 static inline void worldkeep_note_dropped_exception(JSContext *ctx);
 
 /* From owners.c. */
 static bool worldkeep_is_game_function(JSValueConst value);
+static bool worldkeep_is_library_loading(void);
 static inline void worldkeep_note_new_object(JSContext *ctx, struct JSObject *p);
 
 /* From lent.c. */
@@ -28,6 +29,7 @@ double worldkeep_parse_date(const char *text, size_t length);
 int8_t worldkeep_collate(const uint32_t *left, size_t left_length, const uint32_t *right, size_t right_length);
 size_t worldkeep_write_in_base(char *room, double number, uint32_t base);
 void worldkeep_note_work_left(void);
+void worldkeep_note_missing_global(const char *name);
 _Noreturn void worldkeep_fail_with_thrown(void);
 bool worldkeep_is_game_line(int line);
 bool worldkeep_is_library_line(int line);

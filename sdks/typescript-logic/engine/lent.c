@@ -97,10 +97,33 @@ static void spread_scratch_through_libraries(JSRuntime *rt)
     visit_pending(rt, make_scratch);
 }
 
+static bool is_buffer(JSObject *p)
+{
+    return p->class_id == JS_CLASS_ARRAY_BUFFER || p->class_id == JS_CLASS_SHARED_ARRAY_BUFFER;
+}
+
+/* Codecs return views of one large buffer, in whose rest they go on writing. Such a pool is always lent. */
+static void find_pools(JSRuntime *rt)
+{
+    FOR_EACH_OBJECT(rt, p) {
+        if (!is_buffer(p) || !p->is_constant || p->is_made_for_game)
+            continue;
+        bool has_constant_view = false, has_other_view = false;
+        struct list_head *link;
+        list_for_each(link, &p->u.array_buffer->array_list) {
+            JSObject *view = list_entry(link, JSTypedArray, link)->obj;
+            has_constant_view |= view->is_constant;
+            has_other_view |= !view->is_constant;
+        }
+        if (has_constant_view && has_other_view)
+            p->is_lent = p->u.array_buffer->is_pool = true;
+    }
+}
+
 static void take_back(JSRuntime *rt, JSGCObjectHeader *header)
 {
     JSObject *p = object_of(header);
-    if (p && p->is_lent) {
+    if (p && p->is_lent && !(is_buffer(p) && p->u.array_buffer->is_pool)) {
         p->is_lent = false;
         visit_later(p);
     }

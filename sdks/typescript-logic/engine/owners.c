@@ -4,16 +4,27 @@ static struct {
     JSContext *ctx;
     JSAtom bundle;
     bool has_ended;
-    /* Whether the statement that it is running is from one of the game's own files. */
+    /* Whether the innermost file that is loading is one of the game's own. */
     bool is_in_game;
 } top_level;
 
 /* The build puts the whole bundle in a function that begins on this line. */
 #define LINE_OF_TOP_LEVEL 1
 
-void worldkeep_enter_file(JSContext *ctx, bool is_of_game)
+/* A further bit would enlarge every object. QuickJS uses this one only to serialize, which the engine never does. */
+#define is_made_as_library_loads tmp_mark
+
+/* Returns the value that held before. */
+bool worldkeep_enter_file(JSContext *ctx, bool is_of_game)
 {
+    bool was_in_game = top_level.is_in_game;
     top_level.is_in_game = is_of_game;
+    return was_in_game;
+}
+
+static bool worldkeep_is_library_loading(void)
+{
+    return !top_level.has_ended && !top_level.is_in_game;
 }
 
 /* NULL for a built-in function, and for all that is no function. */
@@ -59,6 +70,7 @@ static inline void worldkeep_note_new_object(JSContext *ctx, JSObject *p)
     while (frame && !code_of(frame->cur_func))
         frame = frame->prev_frame;
     p->is_of_top_level = true;
+    p->is_made_as_library_loads = !top_level.is_in_game;
     p->is_made_by_library = frame && is_library_function(frame->cur_func);
     p->is_made_for_game = is_game_running(ctx);
 }

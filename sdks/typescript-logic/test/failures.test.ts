@@ -233,6 +233,32 @@ test("what the engine lacks throws", () =>
     ["structuredClone(1, { transfer: [new ArrayBuffer(1)] })", "no `transfer`"],
   ]));
 
+test("no `catch` hides that `Intl` or `URL` is missing, except while a library loads", async () => {
+  const files = {
+    "node_modules/checks/index.js": `exports.works = function (run) { try { run(); return true } catch (_) { return false } };
+      exports.isUrl = (text) => exports.works(() => new URL(text));
+      exports.hasZones = exports.works(() => new Intl.DateTimeFormat());
+      exports.hasBuffer = () => exports.works(() => Buffer.from(""));`,
+  };
+  const topLevel = 'import { works, isUrl, hasZones, hasBuffer } from "checks";';
+  const deeds = [
+    'isUrl("https://a.example")',
+    "works(() => new Intl.PluralRules())",
+    "try { new URLSearchParams() } catch {}",
+    "return [typeof Intl, globalThis.URL, hasZones, hasBuffer()].join()",
+  ];
+  const { ada } = await gameOf(topLevel, deeds, files);
+  for (const deed of [0, 1, 2]) {
+    const message = new RegExp(`ReferenceError at src/game.ts:${4 + deed}: logic has no`);
+    await assert.rejects(ada.call(run, { deed }), message);
+  }
+  assert.equal(await ada.call(run, { deed: 3 }), "undefined,,false,false");
+  await assert.rejects(
+    gameOf(`${topLevel} isUrl("");`, [], files),
+    /game.ts:2: logic has no `URL`/,
+  );
+});
+
 test("a conversion that differs inside an enum is told which column differs", async () => {
   const mood = (variants: string) => `{ id: t.u8, mood: t.enum("Mood", { ${variants} }) }`;
   const hero = (columns: string) =>

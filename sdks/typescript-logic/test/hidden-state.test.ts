@@ -266,11 +266,12 @@ test("no export of the game's own CommonJS files can change, however it is reach
   const files = {
     "src/all.js": 'export * from "./stock.cjs";',
     "src/stock.cjs": "exports.stock = { n: 0 };",
-    "src/outer.cjs": `require("./inner.cjs"); require("./list.json"); var ids = require("ids");
+    "src/outer.cjs": `require("./inner.cjs"); require("./list.json"); require("./next.cjs"); var ids = require("ids");
       exports.inner = () => require("./inner.cjs"); exports.list = () => require("./list.json");
       exports.next = () => ids.next();`,
     "src/inner.cjs": "exports.n = 0;",
     "src/list.json": "[0]",
+    "src/next.cjs": 'module.exports = require("ids").next;',
     "node_modules/ids/index.js": "exports.last = 0; exports.next = () => ++exports.last;",
   };
   const deeds: [string, boolean][] = [
@@ -374,4 +375,68 @@ test("a library may keep a cache on a pattern, and its method hides none of the 
     ["boss.hit()", true],
   ];
   assert.deepEqual(await wrongEndings(topLevel.replaceAll("\n", ""), deeds, HELPERS), []);
+});
+
+test("a library may change a part of itself that the game has given a name", async () => {
+  const ids = (name: string) => `const Ids = { last: 0, next: () => ++Ids.last }; ${name} = { Ids,
+    bag: () => { const it = { n: 0, up: () => it.n++ }; return it } };`;
+  const files = {
+    "node_modules/imported/index.js": ids("module.exports"),
+    "node_modules/required/index.js": ids("module.exports"),
+    "node_modules/modern/index.js": ids("export const modern"),
+    "src/own.cjs":
+      'exports.bag = require("imported").bag(); exports.Ids = require("imported").Ids;',
+  };
+  const topLevel = `import imported from "imported"; import { modern } from "modern"; import own from "./own.cjs";
+    const { Ids } = imported, required = require("required"), all = [modern.Ids], bag = required.bag(); Ids.kit = { n: 0 };`;
+  const deeds: [string, boolean][] = [
+    ["Ids.next(); required.Ids.next(); all[0].next(); own.Ids.next()", false],
+    ["bag.up()", true],
+    ["own.bag.up()", true],
+    ["Ids.kit.n++", true],
+  ];
+  assert.deepEqual(await wrongEndings(topLevel.replaceAll("\n", ""), deeds, files), []);
+});
+
+const CODEC = {
+  "node_modules/codec/index.js": `const pool = new Uint8Array(8); let used = 0;
+    export const encode = (n) => (pool[used] = n, pool.subarray(used, ++used));
+    export const decode = (bytes) => (bytes.view ??= new DataView(bytes.buffer, bytes.byteOffset)).getUint8(0);
+    export const clear = (bytes) => bytes.fill(0), make = () => new Uint8Array(1);
+    export const clearAll = (bytes) => new Uint8Array(bytes.buffer).fill(0);
+    export class Writer { bytes = new Uint8Array(1) }
+    export const check = (options) => (options.strict ??= true);`,
+};
+
+test("a constant view of a library's pool of bytes leaves the rest of the pool open", async () => {
+  const topLevel = `import { encode, decode, clear, clearAll, make, Writer } from "codec";
+    const HELLO = encode(1), OWN = make(), RAW = new Writer().bytes.buffer, boxed = new Box(encode(2));`;
+  const deeds: [string, boolean][] = [
+    ["decode(encode(3)); decode(HELLO); decode(OWN)", false],
+    ["encode(3)[0]++", false],
+    ["decode(boxed.it); encode(3)", false],
+    ["HELLO[0]++", true],
+    ["clear(HELLO)", true],
+    ["HELLO.subarray()[0]++", true],
+    ["new DataView(HELLO.buffer).setUint8(0, 0)", true],
+    ["HELLO.buffer.transfer()", true],
+    ["HELLO.view = 1", true],
+    ["clearAll(OWN)", true],
+    ["new Uint8Array(RAW)[0]++", true],
+    ["clear(new Uint8Array(RAW))", true],
+  ];
+  assert.deepEqual(await wrongEndings(topLevel.replaceAll("\n", ""), deeds, CODEC), []);
+});
+
+test("a library may fill its defaults into constant options", {
+  todo: "expected to fail, as docs/known-issues.md says",
+}, async () => {
+  const topLevel = 'import { check } from "codec"; const OPTIONS = {};';
+  assert.deepEqual(await wrongEndings(topLevel, [["check(OPTIONS)", false]], CODEC), []);
+});
+
+test("a library cannot change what the call hands to it inside a new array", {
+  todo: "expected to fail, as docs/known-issues.md says",
+}, async () => {
+  assert.deepEqual(await wrongEndings("const list = new Box([0]);", [["up([list.it])", true]]), []);
 });

@@ -83,6 +83,33 @@ test("a CommonJS file keeps its mode after an escaped directive, and its names i
     'import old from "old";',
   ));
 
+test("a function in a block of the old mode spares a parameter of its name, and passes a caught value", () =>
+  expectBodiesAsInNode(
+    ["return old.parameter(1)", "return old.caught()", "return old.plain(1)"],
+    {
+      "node_modules/old/index.js": `exports.parameter = function (pay) { { function pay() {} } if (pay) function pay() {} return pay };
+        exports.caught = function () {
+          var seen = [];
+          if (seen) try { throw 1 } catch (pay) { switch (pay) { case 1: function pay() {} } seen.push(pay) }
+          return [seen, pay];
+        };
+        exports.plain = function (pay2) { { var pay2 = pay; function pay() {} } return [pay, pay2] };`,
+    },
+    'import old from "old";',
+  ));
+
+test("a library builds if browsers go without the module of Node's that it asks for", async () => {
+  const library = (browser: object) => ({
+    "node_modules/dice/package.json": JSON.stringify({ main: "lib/index.js", browser }),
+    "node_modules/dice/lib/index.js":
+      'exports.roll = () => 4; exports.seed = () => require("node:crypto") ?? require("crypto");',
+  });
+  const roll = (browser: object) =>
+    expectBodiesAsInNode(["return dice.roll()"], library(browser), 'import dice from "dice";');
+  await roll({ crypto: false });
+  await assert.rejects(roll({ fs: false }), /Logic has none of Node's modules/);
+});
+
 test("a text that looks like the comment of a source map is kept", () =>
   expectBodiesAsInNode([
     'return "hud();//# sourceMappingURL=hud.js.map"',

@@ -3,7 +3,7 @@
 use crate::host;
 use crate::quickjs::{self, Value};
 use std::cell::{OnceCell, RefCell};
-use std::ffi::CStr;
+use std::ffi::{CStr, c_char};
 use std::io::{Cursor, Write};
 
 /// The file name that QuickJS has for the game's code.
@@ -142,6 +142,20 @@ pub fn fail_with(thrown: Value) -> ! {
 #[unsafe(no_mangle)]
 extern "C" fn worldkeep_fail_with_thrown() -> ! {
     fail_with(quickjs::take_thrown())
+}
+
+/// `patches/missing-globals.patch` says why these end the entry.
+///
+/// # Safety
+///
+/// A zero must end the name.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn worldkeep_note_missing_global(name: *const c_char) {
+    // SAFETY: the caller vouches for it.
+    let name = unsafe { CStr::from_ptr(name) }.to_str();
+    if let Ok(name @ ("Intl" | "URL" | "URLSearchParams")) = name {
+        fail_here("ReferenceError", &format!("logic has no `{name}`"));
+    }
 }
 
 /// Each line of a stack is like `    at name (bundle:12:5)`, or `    at bundle:12:5` for a mistake of syntax.

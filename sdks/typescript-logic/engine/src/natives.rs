@@ -37,8 +37,8 @@ const FUNCTIONS: [(&str, Function); 19] = [
         Ok(value.clone())
     }),
     ("enterFile", |is_of_game, _| {
-        quickjs::enter_file(is_of_game.as_integer() == Some(1_u8));
-        Ok(Value::UNDEFINED)
+        let was_of_game = quickjs::enter_file(is_of_game.as_integer() == Some(1_u8));
+        Ok(Value::integer(was_of_game.into()))
     }),
     ("endTopLevel", |variables, _| {
         if call::phase() == Phase::TopLevel {

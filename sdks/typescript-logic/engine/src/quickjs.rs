@@ -20,7 +20,7 @@ unsafe extern "C" {
     fn worldkeep_thrown_stack(cx: *mut JSContext) -> JSValue;
     fn worldkeep_settle(cx: *mut JSContext, uncollected_bytes: usize);
     fn worldkeep_begin_top_level(cx: *mut JSContext, bundle: *const c_char);
-    fn worldkeep_enter_file(cx: *mut JSContext, is_of_game: bool);
+    fn worldkeep_enter_file(cx: *mut JSContext, is_of_game: bool) -> bool;
     fn worldkeep_add_scratch(cx: *mut JSContext, value: JSValue);
     fn worldkeep_end_top_level(cx: *mut JSContext, variables: JSValue);
     fn worldkeep_frame(
@@ -97,9 +97,9 @@ pub fn settle(uncollected_bytes: usize) {
     js!(worldkeep_settle(uncollected_bytes));
 }
 
-/// Says whose statements the top level runs from now on.
-pub fn enter_file(is_of_game: bool) {
-    js!(worldkeep_enter_file(is_of_game));
+/// Says whose file is loading from now on, and returns what was said before.
+pub fn enter_file(is_of_game: bool) -> bool {
+    js!(worldkeep_enter_file(is_of_game))
 }
 
 pub fn add_scratch(value: &Value) {

@@ -6,6 +6,7 @@ import { dirname, join, relative, resolve, sep } from "node:path";
 import { fileURLToPath } from "node:url";
 import * as esbuild from "esbuild";
 import { BuildError } from "./error.js";
+import { emptyNodeModules } from "./node-modules.js";
 
 const PACKAGE = dirname(dirname(fileURLToPath(import.meta.url)));
 const ENTRY = "worldkeep-entry";
@@ -73,7 +74,7 @@ export async function bundle(root: string, main: string, inputs: Set<string>): P
       sourcemap: "external",
       legalComments: "none",
       logLevel: "silent",
-      plugins: [plugin],
+      plugins: [plugin, emptyNodeModules],
     })
     .catch((failure: esbuild.BuildFailure) => {
       if (!failure.errors) throw failure;

@@ -8,6 +8,14 @@ import { isCallOf, isImportOfCommonJs, isInGame } from "./top-level.js";
 /** A variable of the script. It has the exports of each CommonJS or JSON file of the game's that was loaded. */
 export const OWN_EXPORTS = "__worldkeep_exports";
 
+const LOADER = "__worldkeep_loader";
+/** Comes before the bundle, and has no line's end. */
+export const OWNERS_OPENING = `const ${OWN_EXPORTS} = { __proto__: null };
+const ${LOADER} = (load, isOfGame, key) => () => {
+  const outer = __worldkeep.enterFile(isOfGame);
+  try { return isOfGame ? ${OWN_EXPORTS}[key] = load() : load(); } finally { __worldkeep.enterFile(outer); }
+};`.replaceAll("\n", " ");
+
 export function* tellOwners(program: acorn.Program, bundle: Bundle): Generator<Edit> {
   let wasOfGame = false;
   for (const statement of program.body) {
@@ -17,10 +25,10 @@ export function* tellOwners(program: acorn.Program, bundle: Bundle): Generator<E
       yield [statement.start, statement.start, `__worldkeep.enterFile(${Number(isOfGame)});`];
     }
     wasOfGame = isOfGame;
-    if (isOfGame && first?.id.type === "Identifier" && isCallOf("__commonJS", first.init)) {
+    if (first?.id.type === "Identifier" && isCallOf("__commonJS", first.init)) {
       const { name } = first.id;
-      const noting = `${name} = ((load) => () => ${OWN_EXPORTS}.${name} = load())(${name});`;
-      yield [statement.end, statement.end, noting];
+      const loader = `${LOADER}(${name}, ${Number(isOfGame)}, ${statement.start})`;
+      yield [statement.end, statement.end, `${name} = ${loader};`];
     }
   }
 }

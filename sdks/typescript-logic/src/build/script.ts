@@ -1,12 +1,13 @@
 // Turns a bundle into the script that the engine runs.
 
 import * as acorn from "acorn";
+import { keepBlockFunctions } from "./block-functions.js";
 import type { Bundle } from "./bundle.js";
 import { BuildError } from "./error.js";
 import { confineEval } from "./eval.js";
 import { keepModuleRules, refuseImportMeta } from "./modules.js";
 import { keepNames, keepPrivateNames } from "./names.js";
-import { OWN_EXPORTS, tellOwners } from "./owners.js";
+import { OWN_EXPORTS, OWNERS_OPENING, tellOwners } from "./owners.js";
 import { keepSloppyRules } from "./sloppy.js";
 import { hoistInSwitches } from "./switches.js";
 import { topLevelOf } from "./top-level.js";
@@ -21,7 +22,7 @@ export interface Script {
 export type Edit = readonly [start: number, end: number, text: string];
 
 /** In a function, variables are quicker to reach than as globals. It takes a line. */
-const OPENING = `(function topLevel() { const ${OWN_EXPORTS} = { __proto__: null };\n`;
+const OPENING = `(function topLevel() { ${OWNERS_OPENING}\n`;
 
 /** The bundler puts a negative member of an enum before `**` without the brackets that it needs there. */
 const NEGATIVE_MEMBER = /(-[\w.+-]+) \/\* ((?:(?!\/\*).)*\*\/ )$/;
@@ -35,6 +36,7 @@ export function scriptOf(printed: Bundle): Script {
     ...confineEval(program, topLevel, bundle),
     ...keepModuleRules(program, topLevel, bundle),
     ...hoistInSwitches(program, bundle),
+    ...keepBlockFunctions(program, bundle),
     ...keepSloppyRules(program, bundle),
     ...keepNames(program, bundle),
     ...keepPrivateNames(tokens, bundle),
@@ -46,7 +48,7 @@ export function scriptOf(printed: Bundle): Script {
   );
   const rest = bundle.code.slice(edits.at(-1)?.[1]);
   // The original must stay open, since a call may load further files.
-  const exports = `__worldkeep.enterFile(0); const __worldkeep_loaded = { ...${OWN_EXPORTS} };`;
+  const exports = `__worldkeep.enterFile(1); const __worldkeep_loaded = { ...${OWN_EXPORTS} }; __worldkeep.enterFile(0);`;
   const closing = `${exports} __worldkeep.endTopLevel(() => [__worldkeep_loaded, ${[...topLevel.ofGame]}]);\n})();`;
   // The closing lines are no file's.
   const end = `${(program.loc?.end.line ?? 0) + 2} 0 0 0`;

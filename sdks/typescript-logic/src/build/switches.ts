@@ -45,7 +45,8 @@ export function hoistInSwitches(program: acorn.Program, { code }: Bundle): Edit[
   return edits;
 }
 
-function naming(statement: acorn.Statement): [string, acorn.CallExpression][] {
+/** The function that the statement names, and the call that does so. */
+export function naming(statement: acorn.Statement): [string, acorn.CallExpression][] {
   const call = statement.type === "ExpressionStatement" ? statement.expression : undefined;
   return isCallOf("__name", call) && call.arguments[0]?.type === "Identifier"
     ? [[call.arguments[0].name, call]]
