@@ -187,3 +187,5 @@ These runs had the release program of 5af1efd8 and logic in Rust, at load averag
 | `mayhem` | 9023 | Passed. |
 | `shares` | 9022 | Passed. |
 | `shares` | 1 | Every step passed, but a limit of 420 s that I had set ended the run while its record was being judged. |
+| `shares` | 1, with a longer limit | Passed. |
+| `mayhem` | 1 | Passed. |
