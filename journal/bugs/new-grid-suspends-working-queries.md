@@ -21,7 +21,9 @@ Otherwise a client that had been left behind could get its rows in another order
 
 **Cost.** A query that is too large in both grains is bound twice before it is refused. Some that were refused are now served, without their index.
 
-**What remains.** A joined table's list stays a list of keys if that table has a rule, since a rule's own keys must not become tests. `a_new_index_on_a_joined_column_under_a_rule_gets_no_query_refused` is expected to fail.
-By reading, the same holds if the joined table's filters come from many followed rows.
+**Under a rule.** A joined table's list at first stayed a list of keys if that table had a rule, since a rule's own keys must not become tests. Now only the columns by which the rule picks its rows are spared.
+With every binding forced to be coarse, the random tests of equal work and of two worlds still passed.
+
+**What remains.** The numbers still multiply if the list is on such a column, and the last test in `new_indexes.rs` is expected to fail. By reading, they also do if the joined table's filters come from many followed rows.
 
 **Tests.** `new_indexes.rs`, and `no_grid_takes_a_client_past_its_limit_on_keys` among the random worlds, both in `engine/views`.

@@ -6,7 +6,7 @@
 //! that it could come to if every guess held. Making the real ones is not metered, and cannot fail.
 
 use super::step::{Conditions, Purpose, Selected};
-use super::{Anchors, Binder, Meter, SELECTIONS_MAX, too_many_selections};
+use super::{Anchors, Binder, Grain, Meter, SELECTIONS_MAX, too_many_selections};
 use crate::error::Result;
 use crate::rule::{Parts, Rule, Shape};
 use crate::{Catalog, Exclusion, Filter, Gate, Guard, Hint, Scalar, Selection, Table, Test};
@@ -202,7 +202,12 @@ impl<'a> Binder<'a, '_, '_> {
         {
             // Each side lists its own windows, so that together they make no more than was counted.
             let mut permits = permits.clone();
-            let unsteered = !parts.guard.steering_columns();
+            let mut unsteered = !parts.guard.steering_columns();
+            // As for a joined table without a rule, but for the columns that the rule picks its rows by.
+            if matches!((self.grain, purpose), (Grain::Coarse, Purpose::Partners)) {
+                let guard = &parts.guard;
+                unsteered |= !(shape.equal | guard.gate.keys | guard.compared | guard.joined);
+            }
             // Listed values stay as they are, so most steps need no copy for each branch.
             let mut copy;
             let own = match listed.count() == own.domains.columns.len()

@@ -256,7 +256,7 @@ impl<'a> Binder<'a, '_, '_> {
     ) -> Result<Selected> {
         let conditions = &mut Conditions::new(self.catalog.table(step.table));
         self.fill(conditions, (step, &[]), Purpose::Partners)?;
-        // A rule's keys must stay keys.
+        // A rule's keys must stay keys, so `select_hidden` does this for the other columns of a table with a rule.
         if self.meter != Meter::Rule && self.plan.rule(step.table).is_none() {
             match self.grain {
                 Grain::Fine => self.has_divided |= conditions.domains.measure(&[]).0 > 1,

@@ -95,7 +95,11 @@ fn assert_leaves_out_nothing(updates: &[Update], context: &str) {
 
 /// For a client that stays, one that comes, one that adds its queries singly, and one that asks once.
 fn assert_outlasts(queries: &[Query], [before, after]: [Schema; 2], context: &str) {
+    let has_wishes = before.tables.iter().any(|it| it.name == "wish");
     let mut stage = filled(before);
+    if has_wishes {
+        stage.fill("wish", 40, |n| row![n * 47, n * 7, n * 3]);
+    }
     assert_leaves_out_nothing(&stage.connect(1, &numbered(queries)), context);
     let rows = stage.caches[&1].rows();
     stage.publish(Migration::new(&after), |_| {});
@@ -162,9 +166,19 @@ fn a_new_index_on_a_joined_column_gets_no_query_refused() {
     assert_outlasts_an_index_on_a_join(|it| it);
 }
 
+#[test]
+fn a_new_index_on_a_joined_column_under_a_rule_gets_no_query_refused() {
+    assert_outlasts_an_index_on_a_join(|it| it.rule("id > 0"));
+    assert_outlasts_an_index_on_a_join(|it| {
+        it.rule("id IN (SELECT owner FROM hero WHERE who = :viewer) OR id > 1000")
+    });
+}
+
 /// An open bug: see journal/bugs/new-grid-suspends-working-queries.md.
 #[test]
 #[should_panic(expected = "separate keys")]
-fn a_new_index_on_a_joined_column_under_a_rule_gets_no_query_refused() {
-    assert_outlasts_an_index_on_a_join(|it| it.rule("id > 0"));
+fn a_new_index_gets_no_query_refused_that_lists_the_keys_of_a_joined_tables_rule() {
+    assert_outlasts_an_index_on_a_join(|it| {
+        it.rule("giver IN (SELECT owner FROM hero WHERE who = :viewer)")
+    });
 }
