@@ -1,18 +1,18 @@
 # A second reading of the changed tests and promises of 0.5.0
 
-A model that wrote none of the product did this reading. It built and ran nothing, so each verdict comes from the code, the history and the journal. It passed on its objections as it went, and the tables say what became of them.
+A model that wrote none of the product did this reading. It built and ran nothing, so each verdict comes from the code, the history and the journal. It passed on its objections as it went, and the tables say what had become of them at commit 3740b969.
 
 ## Tests that were replaced or changed
 
 | Test | Verdict |
 | --- | --- |
 | The seeds with lost time | **They were still narrowed at 273c1b67,** which only raised their number from 80 to 200 of each kind. 062da021 had left out faults of single clocks after a late call, and excused all calls of a restarted client. fd150abe put the faults back, and found two more bugs. One easing stays: a saved call is excused in any run with a clock's jump, whether or not its node restarted. |
-| The same seeds' check of early expiries | It allows 500 ms where 150 are promised, and any jump of a clock turns it off for the rest of the run. It now does so in more runs than at 5af1efd8. The early refusals are known issues. |
+| The same seeds' check of early expiries | It allows 500 ms where 150 are promised, and any jump of a clock turns it off for the rest of the run. It now does so in more runs than at 5af1efd8, and b1f16557 added a sole voter's wrong clock after five seeds had failed. The early refusals are known issues. |
 | Seed 2034000977 | The conclusion is plausible, but not independently shown. Its 0.975 s of waiting come from the writer's own account, and are 25 ms under the limit. The new test shows that rule, and does not replay the seed. |
 | The simulator's check of timers' order | It is unchanged, at 1.5 s for one-shot timers. That is stricter than [the guide](../docs/guide/timers.md#late-timers) under much work, and laxer for waits of 1 to 1.5 s, which the writer's `true_time.rs` covers. The page of promises does not state this order. |
 | An edge after a rollback (7ea21ff8) | **It was weaker,** since the split dropped the bound of 100 ms on the edge's lag. With 98265415 it is stricter than in 0.4.0. |
 | Calm players beside long calls (d6a51abc) | It is stricter, with 9 good phases of 24 in place of 3. But 17 are good today, so that could nearly halve unnoticed. |
-| `travels.rs` (304dfcbc) | It is wider, with five new excuses that [are now explained](reading-results-across-releases.md#what-the-general-test-excuses). Nothing confines them to the new cases. |
+| `travels.rs` (304dfcbc) | It is wider, with five new excuses that [are now explained](reading-results-across-releases.md#what-the-general-test-excuses). Nothing confines them to the new cases. Since 5f7e10d4, one excuse trusts the SDK's own word that a call floated. |
 | The small voter's script with a log of 0.3.0 | It was deleted with its mend, and no test replays such a log under a tight limit now. |
 | `floating.rs`, `hidden-state.test.ts`, `log_holds.rs`, `time.rs`, `small_voters.rs`, `promotion.rs`, `large_ticks.rs`, `new_indexes.rs`, `hard_limits` | Each is as strict as at 5af1efd8, or stricter. |
 | The checker of clients' records, which is not in this repository | Its changes for a search at a gap, for the last look at the clock, and for `Overloaded` in an upgrade are as strict as the promises. **Its excuse for an early expiry is laxer:** it allows a round trip, and the guide only the way back. It also only counts calls that are up to 600 ms late after a step forward. |
