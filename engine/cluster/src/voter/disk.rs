@@ -112,6 +112,8 @@ impl Voter {
             // A low disk refuses calls, so archives give way while there is still room until the next turn.
             let needed = self.checkpoints.room_needed() + 8 * self.checkpoints.interval_bytes(cx);
             let held_after = match self.store.free_bytes > needed {
+                // It may have yet to hear of the holds.
+                true if matches!(self.phase, Phase::Recovering(_)) => 0,
                 true => self.log_holds.prunable_through(cx),
                 false => u64::MAX,
             };

@@ -29,8 +29,8 @@ impl LogHolds {
     }
 
     /// Takes only the holds that it lacks or that have moved on, so that two voters cannot renew one for each other.
-    pub fn heard_from_voter(&mut self, cx: &Context, holds: Vec<KnownHold>) {
-        for KnownHold {
+    pub fn heard_from_voter(&mut self, cx: &Context, holds: &[KnownHold]) {
+        for &KnownHold {
             archive,
             stored,
             left,
@@ -42,6 +42,11 @@ impl LogHolds {
                 self.holds.insert(archive, (stored, lapses_at));
             }
         }
+    }
+
+    /// A voter that has restarted may prune as soon as it has been answered.
+    pub fn tell_at_once(&mut self, cx: &Context) {
+        self.next_telling = cx.now;
     }
 
     pub fn tell(&mut self, cx: &mut Context, others: impl Iterator<Item = VoterId>) {

@@ -126,6 +126,7 @@ impl Voter {
                 && is_restart
             {
                 consensus.restarted(cx, seat);
+                self.log_holds.tell_at_once(cx);
                 self.membership.absences[consensus.seat().third(seat)].partner_restarted();
             }
         }
@@ -167,6 +168,7 @@ impl Voter {
                 .restart
                 .reported_commit
                 .hear_of_unproved_edge(&self.store, commits),
+            Message::Holds(ref holds) => self.log_holds.heard_from_voter(cx, holds),
             Message::AskConsent { nonce, change } => self.give_consent(cx, from, nonce, change),
             Message::Consent { nonce, objection } => self.hear_consent(cx, from, nonce, objection),
             Message::Answer(RestartAnswer {
@@ -278,7 +280,6 @@ impl Voter {
                     self.commit_times.hear_checkup(cx, seat, checkup);
                 }
             }
-            (Message::Holds(holds), _) => self.log_holds.heard_from_voter(cx, holds),
             (Message::AskChecksums(places), _) => {
                 self.gate.checksums.answer(cx, from.into(), places)
             }

@@ -322,6 +322,12 @@ fn voters_that_restart_in_turn_keep_a_hold_until_its_own_end() {
         end_holder(&mut cluster);
         for voter in 1..=3 {
             cluster.kill(voter);
+            // So much that checkpoints fall due while it catches up.
+            for _ in 0..600 {
+                cluster.submit(voter % 3 + 1, 300);
+                cluster.run(ms(5));
+            }
+            cluster.run(ms(100));
             cluster.start(voter);
             cluster.run(ms(3_000));
         }
