@@ -55,7 +55,7 @@ That found [four more wrong results](bugs/old-mode-and-rare-keys-give-other-resu
 
 Six had failed for immutable buffers. Constants use those inside the engine and Node has none, so we removed their methods, between the two rows. Their other tests now throw, as in Node.
 
-The engine changed again after those runs, so we ran test262 (3bdf15a6e2) again on the engine of the release, now with `annexB`. Each test was a CommonJS file of a library, in each mode that it allows, in a call of its own.
+The engine changed again after those runs, so we ran test262 (3bdf15a6e2) again on the engine of 41be44af, now with `annexB`. Each test was a CommonJS file of a library, in each mode that it allows, in a call of its own.
 Node 26 then ran those that had failed. A first run found [one more wrong result](bugs/a-function-in-a-block-overwrites-a-parameter.md), in 33 tests. These are the counts after its mend.
 
 | Of 62,377 runs of 32,668 tests | Runs |

@@ -17,6 +17,6 @@
 - The bundler's platform for browsers would have chosen other files for libraries that work today. random-js has no `browser` field, and still does not build.
 - validator fills its defaults into the options that it is given, which fails for a constant. `_.defaults(state, ...)` does just the same, so this stays a known issue.
 
-**Cost.** A call now also fails if a library tries `Intl` and has a right answer without it, as date-fns has for a fixed offset. Each `require` passes through one more function.
+**Cost.** A call now also fails if a library tries `Intl` and has a right answer without it, as date-fns has for a fixed offset and i18next for English plurals. A tester showed that i18next no longer built with `en-US`, so `Intl.getCanonicalLocales` may still be tried. Each `require` passes through one more function.
 
 **Tests.** "no `catch` hides that `Intl` or `URL` is missing, except while a library loads", "a constant view of a library's pool of bytes leaves the rest of the pool open", "a library may change a part of itself that the game has given a name", and "a library builds if browsers go without the module of Node's that it asks for".

@@ -23,6 +23,8 @@
 `_.cloneDeep(ORC)` is made by a library, and is the game's all the same. So plain data that a function returns to the game at the top level counts too.
 The first form took every such result, and so a getter gave away a library's own array, after which a sound call failed. Now the result must have no other holder, which its reference count tells.
 
+The first form also counted `this` as an argument. A tester showed that this failed sound calls on a game's subclass of three.js's `Mesh`, so it no longer does.
+
 A library's write still goes unnoticed if the call passes the object inside a new array or object. That cannot be told from the library's care of its own state without walking every argument, so it stays a known issue.
 
 **Cost.** Each function call tests a flag, and its arguments too if anything is lent. At the best of 400 runs in turn on a busy machine, a loop of tiny function calls took 8% longer, and one of reads and writes of rows 2%. A lent array has QuickJS's slow form, as a constant one has. A game that reuses objects from a library's pool must wrap the pool in `scratch`.

@@ -17,11 +17,11 @@ static inline void worldkeep_note_dropped_exception(JSContext *ctx);
 
 /* From owners.c. */
 static bool worldkeep_is_game_function(JSValueConst value);
-static bool worldkeep_is_library_loading(void);
+static bool worldkeep_may_try_global(JSContext *ctx);
 static inline void worldkeep_note_new_object(JSContext *ctx, struct JSObject *p);
 
 /* From lent.c. */
-static inline void worldkeep_note_arguments(JSContext *ctx, JSValueConst function, JSValueConst this_value, int count, JSValueConst *arguments);
+static inline void worldkeep_note_arguments(JSContext *ctx, JSValueConst function, int count, JSValueConst *arguments);
 static inline void worldkeep_note_result(JSContext *ctx, JSValueConst function, JSValueConst result);
 
 /* From Rust. */

@@ -136,12 +136,12 @@ static void hand_over(JSContext *ctx, JSValueConst function, JSValueConst value)
 }
 
 /* The function's own frame has not begun. What the arguments hold is visited only if a library changes
-   something, so that it costs a reader nothing. */
-static inline void worldkeep_note_arguments(JSContext *ctx, JSValueConst function, JSValueConst this_value, int count, JSValueConst *arguments)
+   something, so that it costs a reader nothing. `this` stays lent, since a library's methods keep their state
+   in the game's subclasses too. */
+static inline void worldkeep_note_arguments(JSContext *ctx, JSValueConst function, int count, JSValueConst *arguments)
 {
     if (likely(!lent.has_any))
         return;
-    hand_over(ctx, function, this_value);
     for (int at = 0; at < count; at++)
         hand_over(ctx, function, arguments[at]);
 }

@@ -22,11 +22,6 @@ bool worldkeep_enter_file(JSContext *ctx, bool is_of_game)
     return was_in_game;
 }
 
-static bool worldkeep_is_library_loading(void)
-{
-    return !top_level.has_ended && !top_level.is_in_game;
-}
-
 /* NULL for a built-in function, and for all that is no function. */
 static JSFunctionBytecode *code_of(JSValueConst value)
 {
@@ -57,6 +52,19 @@ static bool is_game_running(JSContext *ctx)
             return worldkeep_is_game_function(frame->cur_func);
     }
     return false;
+}
+
+/* A library may try a missing global as it loads, to choose between two ways. i18next also tries
+   `Intl.getCanonicalLocales` at each use, and tidies the name itself if that fails. */
+static bool worldkeep_may_try_global(JSContext *ctx)
+{
+    if (!top_level.has_ended && !top_level.is_in_game)
+        return true;
+    JSStackFrame *frame = ctx->rt->current_stack_frame;
+    uint8_t *next = frame && code_of(frame->cur_func) ? frame->cur_pc : NULL;
+    char name[ATOM_GET_STR_BUF_SIZE];
+    return next && *next == OP_get_field2
+        && !strcmp(JS_AtomGetStr(ctx, name, sizeof(name), get_u32(next + 1)), "getCanonicalLocales");
 }
 
 /* Only a library's functions make things for it, and not its statements at the top level. */

@@ -238,21 +238,22 @@ test("no `catch` hides that `Intl` or `URL` is missing, except while a library l
     "node_modules/checks/index.js": `exports.works = function (run) { try { run(); return true } catch (_) { return false } };
       exports.isUrl = (text) => exports.works(() => new URL(text));
       exports.hasZones = exports.works(() => new Intl.DateTimeFormat());
+      exports.tidies = () => exports.works(() => Intl.getCanonicalLocales("en-US"));
       exports.hasBuffer = () => exports.works(() => Buffer.from(""));`,
   };
-  const topLevel = 'import { works, isUrl, hasZones, hasBuffer } from "checks";';
+  const topLevel = 'import { works, isUrl, hasZones, hasBuffer, tidies } from "checks"; tidies();';
   const deeds = [
     'isUrl("https://a.example")',
     "works(() => new Intl.PluralRules())",
     "try { new URLSearchParams() } catch {}",
-    "return [typeof Intl, globalThis.URL, hasZones, hasBuffer()].join()",
+    "return [typeof Intl, globalThis.URL, hasZones, hasBuffer(), tidies()].join()",
   ];
   const { ada } = await gameOf(topLevel, deeds, files);
   for (const deed of [0, 1, 2]) {
     const message = new RegExp(`ReferenceError at src/game.ts:${4 + deed}: logic has no`);
     await assert.rejects(ada.call(run, { deed }), message);
   }
-  assert.equal(await ada.call(run, { deed: 3 }), "undefined,,false,false");
+  assert.equal(await ada.call(run, { deed: 3 }), "undefined,,false,false,false");
   await assert.rejects(
     gameOf(`${topLevel} isUrl("");`, [], files),
     /game.ts:2: logic has no `URL`/,

@@ -154,7 +154,7 @@ const LIBRARY = {
     export const old = () => { Old.prototype = { shared: { n: 0 }, remember() { return ++this.shared.n } }; return Old };
     export const extend = () => { Math.extended = Object.getPrototypeOf(Int8Array).prototype.extended = 1 };
     export class Box { made = [0]; constructor(it) { this.it = it } get() { return this.it } up() { this.it[0]++ }
-      part() { return this.made } }
+      put(it) { this.it = it } part() { return this.made } }
     export const wrapped = (it) => ({ it }), hold = (it) => () => it, up = (it) => { it[0][0]++ };
     const all = []; export const register = (it) => all.push(it) - 1, lookUp = (at) => all[at];`,
 };
@@ -299,6 +299,7 @@ test("a library may change what only it holds, unless the call hands that to it"
     ["copy.it[0]++", true],
     ["made.it.more = 1", true],
     ["field().own[0]++", true],
+    ["field().put(1)", false],
   ];
   assert.deepEqual(await wrongEndings(topLevel.replaceAll("\n", ""), deeds), []);
 });
