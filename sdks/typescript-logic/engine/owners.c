@@ -55,7 +55,7 @@ static bool is_game_running(JSContext *ctx)
 }
 
 /* A library may try a missing global as it loads, to choose between two ways. i18next also tries
-   `Intl.getCanonicalLocales` at each use, and tidies the name itself if that fails. */
+   `Intl.getCanonicalLocales` at each use, and keeps the name as it is if that fails. */
 static bool worldkeep_may_try_global(JSContext *ctx)
 {
     if (!top_level.has_ended && !top_level.is_in_game)
