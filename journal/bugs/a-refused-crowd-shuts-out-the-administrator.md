@@ -16,6 +16,8 @@
 
 **Cost.** A player who used to be dropped at once may now wait for the refusal, until the SDK tries another node.
 
-**What remains.** A connection is still dropped if thousands are waiting already, if the node has under 256 files left, or if the threads for crowds get no CPU time for 1.5 s.
+**A part was undone.** The fix also let 3,000 pass `clients.connections_max`, in place of 256. They count in the total, so in a storm of logins the refusals fed themselves: a tester's node with a limit of 2,000 had no players for up to 8 s. That number is 256 again, which `a_crowd_that_is_being_refused_leaves_most_places_to_players` holds. Counting them apart would be better, and was not built.
+
+**What remains.** A connection is still dropped if thousands are waiting already, or 256 past that setting, if the node has under 256 files left, or if the threads for crowds get no CPU time for 1.5 s.
 
 **Tests.** `a_full_node_answers_its_administrator_behind_a_crowd_that_it_is_refusing` in `crates/cli`, whose request was reset before. The test in `hard_limits` asks only once again.

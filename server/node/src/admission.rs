@@ -1,8 +1,8 @@
 //! Counts connections: in all, by address, and by their memory.
 //!
 //! A few connections past a limit are still let in, to be told the reason and so that an
-//! administrator can reach a full node. Only its request tells who a caller is, so some thousands
-//! more wait unread for one of those places. Any more are dropped.
+//! administrator can reach a full node. Only its request tells who a caller is, so they may wait
+//! unread for the memory to be heard. Any more are dropped.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -17,8 +17,9 @@ use worldkeep_net::FileUse;
 
 use crate::connection_sizes::{CONNECTION_BYTES_MAX, WAITING_BYTES};
 
-/// How far past the node's limit connections are let in to be refused.
-const SPARE_CONNECTIONS: usize = 3000;
+/// How far past the node's limit connections are let in to be refused. They count in the total, so
+/// each can keep a player from a place that has come free.
+const SPARE_CONNECTIONS: usize = 256;
 const SPARE_BYTES: usize = 8 << 20;
 /// For the first byte of a connection past a limit, and again for its headers.
 pub(crate) const OVER_LIMIT_TIME_MAX: Duration = Duration::from_secs(2);
@@ -319,6 +320,14 @@ mod tests {
         let greedy = admit_all(&admission, |number| format!("2001:db8::{number:x}"));
         assert_eq!((served(&greedy), greedy.len()), (3, 3 + SPARE_PER_ADDRESS));
         assert_eq!(served(&admit_all(&admission, |_| "192.0.2.1".into())), 3);
+    }
+
+    #[test]
+    fn a_crowd_that_is_being_refused_leaves_most_places_to_players() {
+        let admission = Admission::new(2000, 3, Share::default());
+        let mut crowd = admit_all(&admission, |_| "127.0.0.1".into());
+        crowd.retain(|it| it.over_limit.is_some());
+        assert!(served(&admit_all(&admission, |_| "127.0.0.1".into())) > 1700);
     }
 
     #[test]
