@@ -3,7 +3,7 @@
 **Found by** a model that ran new seeds of the simulator on commit 2962df1b. This page leaves out the ranges with lost time.
 The release was too near for any mend but that of a loss or a wrong answer, so no code was changed, and these seeds have no tests. None was repeated on real processes.
 
-Both seeds below fail with the same digest on 5af1efd8, and neither draws a rollback. So the rollbacks that runs with copies have just gained play no part.
+Each seed below fails with the same digest on 5af1efd8, and none has a rollback. So the rollbacks that runs with copies have just gained play no part.
 
 ## 941007473: an edge takes an old disk for a new world
 
@@ -37,3 +37,18 @@ This is [documented behaviour](../../docs/internals/log-format.md#the-worlds-mar
 What is left looks like the disk of a copy that release 0.4.0 promoted, and that has [lost its log](missing-log-erases-a-promoted-world.md). To join a world then could erase confirmed calls, so the copy is right to wait.
 
 **Likely mends, not tried.** The simulated operator should empty a copy that says this. A start that reads a whole log without a world could also write `world-none` again, which would have spared this copy.
+
+## 741001026: the check believes a paused machine's old status
+
+This is a mistake of the check, which kills a voter once the primary says that the world would survive that.
+
+| Time in s | What happens |
+| --- | --- |
+| 3.8 | Voter 2, the primary, is paused. A second pause follows on the first, so it stands still until 12.3. |
+| 4.2 | Voter 1 restarts, and waits to hear from both others. Voter 3, which had been elected, steps down at 4.6. |
+| 11.5 | The simulator reads voter 2's status out of its memory. That still says what was true at 3.8, so voter 3 is killed for good. |
+| 12.3 | Voter 2 wakes. Both voters wait for voter 3, and advise `go-on-without`, as [a restart demands](../../docs/guide/recovery.md#a-voter-is-away). |
+
+A real node answers nothing while it is paused. It then sets its time before it makes its status, in `status_at`, and reports that are over 1.6 s old count for nothing.
+
+**A likely mend, not tried.** `is_survival_promised` should ask no paused machine, and use `status_at`.
