@@ -268,6 +268,40 @@ fn outcomes_come_within_500_ms_in_random_surges() {
     }
 }
 
+fn assert_no_call_is_late(seed: u64) {
+    if let Some(Violation { problem, .. }) = run_seed(seed, false).violation {
+        panic!("{seed}: {problem}");
+    }
+}
+
+/// Expected to fail, as docs/known-issues.md says.
+#[test]
+#[should_panic(expected = "after its expiry")]
+fn no_call_is_late_after_a_slow_login() {
+    assert_no_call_is_late(541_003_008);
+}
+
+/// Expected to fail, as docs/known-issues.md says.
+#[test]
+#[should_panic(expected = "after its expiry")]
+fn no_call_is_late_on_a_node_that_catches_up_with_a_slow_world() {
+    assert_no_call_is_late(541_003_834);
+}
+
+/// Expected to fail, as docs/known-issues.md says.
+#[test]
+#[should_panic(expected = "after its expiry")]
+fn no_call_is_late_by_another_nodes_leap() {
+    assert_no_call_is_late(542_000_029);
+}
+
+/// Expected to fail, as docs/known-issues.md says.
+#[test]
+#[should_panic(expected = "after its expiry")]
+fn no_call_is_late_under_a_primary_that_is_behind_its_edges() {
+    assert_no_call_is_late(542_000_203);
+}
+
 /// Each showed a known issue until the timing changed. Those issues are open, and have tests of their own.
 #[test]
 fn seeds_that_once_met_a_known_issue_pass() {

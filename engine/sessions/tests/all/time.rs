@@ -512,6 +512,33 @@ fn a_call_expires_on_time_after_an_outage_that_two_clocks_could_not_measure() {
 
 /// Expected to fail, as docs/known-issues.md says.
 #[test]
+#[should_panic(expected = "left: [true, true]")]
+fn a_call_expires_on_time_on_a_node_that_had_no_client_when_the_world_lost_a_step() {
+    for lost in [Duration::ZERO, 2000 * MS] {
+        let mut world = SlowWorld::new(Duration::ZERO);
+        world.names_reading = true;
+        world.rig.finish_upgrade();
+        world.run_ms(1000);
+        let [short, long] = [1000, 3000].map(|life| world.step(life));
+        let rig = &mut world.rig;
+        rig.restart_node();
+        rig.group.set_agreed_time(rig.clock, Duration::ZERO);
+        rig.run_ms(5);
+        // The clocks are set back by as long as the outage lasts, so the world is never ahead of them.
+        let own = rig.clock.at(rig.clock.now + lost);
+        rig.group.note_own_clock(own);
+        rig.clock.now = own.now;
+        rig.group.set_agreed_time(rig.clock, Duration::ZERO);
+        rig.writer.doubt_time();
+        rig.run_ms(5);
+        [world.ticker, world.player] = [1, 2].map(|player| rig.join(hello(player, &[])));
+        let ran = [short, long].map(|step| world.runs(step));
+        assert_eq!(ran, [lost.is_zero(), true], "{lost:?}");
+    }
+}
+
+/// Expected to fail, as docs/known-issues.md says.
+#[test]
 #[should_panic(expected = "it ran late")]
 fn a_call_expires_on_time_after_a_small_jump_of_its_nodes_steady_clock() {
     let mut world = SlowWorld::new(Duration::ZERO);
