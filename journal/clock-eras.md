@@ -36,7 +36,7 @@ In the other, one clock was wrong on top of the common step, and the primary's t
 A later sweep of 800 seeds failed three times. In one, a restarted world went on from the very time of its last record, so the node did not take that for news. That is mended.
 The second was put down to clocks that had gone forward, and the third to a few milliseconds of error in a slow world. Both guesses were wrong, and [both are mended](bugs/late-calls-after-a-leap-or-a-missed-step.md).
 
-Sweeps of 7,500 seeds found [five more causes of late calls](bugs/late-calls-in-7500-seeds.md).
+Sweeps of 7,500 seeds found [five more causes of late calls](bugs/late-calls-in-7500-seeds.md), of which one is mended.
 
 ## The saved call
 

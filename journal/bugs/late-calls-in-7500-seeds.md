@@ -2,17 +2,17 @@
 
 **Found by** the simulator, in two sweeps of seeds with lost time. None was the checker's mistake.
 
-## A node that had no client yet (open)
+## A node that had no client yet (mended)
 
 In 541003294 and 541005796, calls ran 733 and 716 ms late.
 
 **Cause.** The clocks were set back and all voters lost power, which cost the world 1 and 2 s. An edge measured that step, but kept steps only once it had welcomed a client, and it had had none.
 A new node distrusts old readings only if the world is ahead of the clocks, and the outage had used up that lead. So a client that came from a voter kept its old expiries.
 
-**A mend that was tried.** In `begin_era`, such a node kept a step too, if it had read the voters' clocks and the step exceeded the vagueness of that reading by 70 ms.
-It did not while its log said that the world ran slow, because a node that replays an old slowdown would take its own lag for a step.
-Both seeds, the sessions' tests of time and the 600 fixed seeds passed. It was to go in only if 1,500 new seeds passed too, and two did not. They are the next two cases, and fail in just the same way without it.
-So it is the first thing to try again. `a_call_expires_on_time_on_a_node_that_had_no_client_when_the_world_lost_a_step` passes with it, and is expected to fail until then.
+**Mend.** Such a node now keeps a step too, if it has read the voters' clocks and the step exceeds the vagueness of that reading by 70 ms. A smaller step is still missed there.
+It does not while its log says that the world runs slow, because a node that replays an old slowdown would take its own lag for a step. The early refusals after a lost step now happen on those nodes too.
+
+**Test.** `a_call_expires_on_time_on_a_node_that_had_no_client_when_the_world_lost_a_step` fails without the mend, and both seeds pass with it. Of 1,500 new seeds two fail, with the mend and without. They are the next two cases.
 
 ## Another node's leap (open)
 

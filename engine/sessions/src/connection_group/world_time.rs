@@ -180,7 +180,17 @@ impl WorldTime {
         });
         (self.era, self.highest) = (era, self.read(own).clock);
         let lost = told_until.since(self.highest.wall);
-        if self.first_welcome.is_some() && !lost.is_zero() {
+        let is_step = match (self.first_welcome, self.agreed) {
+            (Some(_), _) => !lost.is_zero(),
+            // The node may be catching up, where an old slowdown or a vague reading looks like a step.
+            (None, Some(_)) => !self.runs_slow(own.now) && lost > self.spread + UNNOTICED_LOSS_MAX,
+            // This machine's clock may be wrong, and nobody has been told its time.
+            (None, None) => {
+                self.highest.wall = logged;
+                false
+            }
+        };
+        if is_step {
             self.steps.push_back(Step { told_until, lost });
         }
         if self.steps.len() > STEPS_MAX

@@ -510,9 +510,7 @@ fn a_call_expires_on_time_after_an_outage_that_two_clocks_could_not_measure() {
     assert!(!world.runs(late));
 }
 
-/// Expected to fail, as docs/known-issues.md says.
 #[test]
-#[should_panic(expected = "left: [true, true]")]
 fn a_call_expires_on_time_on_a_node_that_had_no_client_when_the_world_lost_a_step() {
     for lost in [Duration::ZERO, 2000 * MS] {
         let mut world = SlowWorld::new(Duration::ZERO);
