@@ -212,6 +212,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [Auditing every client, with bots that stay cheap](emberfall-audit-and-bots.md)
 - [The manual against the code](manual-against-the-code.md)
 - [Where the documents of 0.4.0 contradicted each other](contradictions-of-0.4.0.md)
+- [The last check of 0.5.0](last-check-of-0.5.0.md)
 - [A second reading of the changed tests and promises of 0.5.0](second-reading-of-0.5.0.md)
 - [Three eased tests of the voters](eased-tests-of-the-voters.md)
 - [What we assume of libraries and the kernel](what-we-rely-on.md)

@@ -268,7 +268,7 @@ fn outcomes_come_within_500_ms_in_random_surges() {
     }
 }
 
-fn assert_no_call_is_late(seed: u64) {
+fn assert_seed_passes(seed: u64) {
     if let Some(Violation { problem, .. }) = run_seed(seed, false).violation {
         panic!("{seed}: {problem}");
     }
@@ -278,28 +278,35 @@ fn assert_no_call_is_late(seed: u64) {
 #[test]
 #[should_panic(expected = "after its expiry")]
 fn no_call_is_late_after_a_slow_login() {
-    assert_no_call_is_late(541_003_008);
+    assert_seed_passes(541_003_008);
 }
 
 /// Expected to fail, as docs/known-issues.md says.
 #[test]
 #[should_panic(expected = "after its expiry")]
 fn no_call_is_late_on_a_node_that_catches_up_with_a_slow_world() {
-    assert_no_call_is_late(541_003_834);
+    assert_seed_passes(541_003_834);
 }
 
 /// Expected to fail, as docs/known-issues.md says.
 #[test]
 #[should_panic(expected = "after its expiry")]
 fn no_call_is_late_by_another_nodes_leap() {
-    assert_no_call_is_late(542_000_029);
+    assert_seed_passes(542_000_029);
 }
 
 /// Expected to fail, as docs/known-issues.md says.
 #[test]
 #[should_panic(expected = "after its expiry")]
 fn no_call_is_late_under_a_primary_that_is_behind_its_edges() {
-    assert_no_call_is_late(542_000_203);
+    assert_seed_passes(542_000_203);
+}
+
+/// Expected to fail, as docs/known-issues.md says.
+#[test]
+#[should_panic(expected = "the voters now run another world")]
+fn an_edge_outlasts_a_promoted_voter_that_starts_with_its_disk_from_before() {
+    assert_seed_passes(941_007_473);
 }
 
 /// Each showed a known issue until the timing changed. Those issues are open, and have tests of their own.
